@@ -1,0 +1,2 @@
+/** Commands and the distribution. */
+package org.australis.cli;

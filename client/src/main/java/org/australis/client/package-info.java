@@ -1,0 +1,2 @@
+/** Source and subscriber clients. */
+package org.australis.client;

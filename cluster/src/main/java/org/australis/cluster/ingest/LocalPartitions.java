@@ -1,0 +1,10 @@
+package org.australis.cluster.ingest;
+
+import org.australis.cluster.metadata.PartitionId;
+import org.jspecify.annotations.Nullable;
+
+/** The ingest partitions of which this node holds a readable copy. */
+public interface LocalPartitions {
+    @Nullable
+    PartitionView findPartition(PartitionId id);
+}

@@ -1,0 +1,43 @@
+package org.australis.cluster.metadata;
+
+import java.util.List;
+import org.australis.cluster.catalog.CatalogKind;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * A placed query, stored under its name. {@code scans} and {@code stages} are parallel to those of the plan. A deadline
+ * is the age of input at which a fragment stops waiting for its other input.
+ *
+ * @param id never reused
+ * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
+ * @param dropped whether the query has been dropped without PURGE, so that only its record is served
+ */
+public record QueryEntry(
+        long id,
+        String name,
+        String sql,
+        QueryPlan plan,
+        List<Integer> keyColumns,
+        long start,
+        long maxDelayNanos,
+        long retentionNanos,
+        boolean dropped,
+        List<ScanAssignment> scans,
+        List<StageAssignment> stages) {
+    public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
+
+    /**
+     * A scan. It runs on demand on the members of each partition that it reads.
+     *
+     * @param lastMembershipVersion the scan ignores streams of later versions. It is {@code Long.MAX_VALUE} until a fence
+     *     finds that all of the scan's streams are closed.
+     */
+    public record ScanAssignment(long deadlineNanos, long lastMembershipVersion) {}
+
+    /**
+     * A stage.
+     *
+     * @param replicasByPartition the nodes of each fragment; replica i of every fragment belongs to chain i
+     */
+    public record StageAssignment(long deadlineNanos, List<List<String>> replicasByPartition) {}
+}

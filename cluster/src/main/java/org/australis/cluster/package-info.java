@@ -1,0 +1,2 @@
+/** Ingest log, catalog, placement, fragment hosting and recovery. */
+package org.australis.cluster;

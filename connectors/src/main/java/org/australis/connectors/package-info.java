@@ -1,0 +1,2 @@
+/** File formats and single-process execution on files. */
+package org.australis.connectors;

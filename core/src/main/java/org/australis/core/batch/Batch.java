@@ -1,0 +1,105 @@
+package org.australis.core.batch;
+
+import java.util.List;
+
+/**
+ * An immutable multiset of rows in columnar form. Row order carries no meaning unless a method says so.
+ *
+ * @param times the result time of each row. For a table's rows this is the array of the time column.
+ */
+public record Batch(int rowCount, long[] times, Column[] columns) {
+    /** No rows. It has no columns either, so it stands for an empty batch of any schema. */
+    public static final Batch EMPTY = new Batch(0, new long[0], new Column[0]);
+
+    public boolean isEmpty() {
+        return rowCount == 0;
+    }
+
+    public Column getColumn(int index) {
+        return columns[index];
+    }
+
+    public int[] getInts(int column) {
+        return ((Column.Ints) columns[column]).values();
+    }
+
+    public long[] getLongs(int column) {
+        return ((Column.Longs) columns[column]).values();
+    }
+
+    public double[] getDoubles(int column) {
+        return ((Column.Doubles) columns[column]).values();
+    }
+
+    /** Returns the index of the column whose array is {@link #times}, or -1. */
+    @SuppressWarnings("ReferenceEquality") // The identity of the array is what is tested.
+    public int findTimeColumn() {
+        for (int index = 0; index < columns.length; index++) {
+            if (columns[index] instanceof Column.Longs column && column.values() == times) {
+                return index;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the rows {@code rows[0..count)}, in that order. */
+    public Batch gather(int[] rows, int count) {
+        Column[] result = new Column[columns.length];
+        for (int index = 0; index < result.length; index++) {
+            result[index] = columns[index].gather(rows, count);
+        }
+        int timeColumn = findTimeColumn();
+        Column timeValues = timeColumn >= 0 ? result[timeColumn] : new Column.Longs(times, null).gather(rows, count);
+        return new Batch(count, ((Column.Longs) timeValues).values(), result);
+    }
+
+    /** Returns the rows whose result time is in {@code [from, to)}, in their present order. */
+    public Batch slice(long from, long to) {
+        int count = 0;
+        for (int row = 0; row < rowCount; row++) {
+            count += times[row] >= from && times[row] < to ? 1 : 0;
+        }
+        if (count == rowCount) {
+            return this;
+        }
+        int[] rows = new int[count];
+        for (int row = 0, index = 0; index < count; row++) {
+            if (times[row] >= from && times[row] < to) {
+                rows[index++] = row;
+            }
+        }
+        return count == 0 ? EMPTY : gather(rows, count);
+    }
+
+    /** Returns the approximate heap size of the rows. */
+    public long estimateBytes() {
+        long total = (long) rowCount * Long.BYTES;
+        for (Column column : columns) {
+            total += (long) rowCount * (column instanceof Column.Ints ? Integer.BYTES : Long.BYTES);
+            if (column instanceof Column.Bytes bytes) {
+                total += bytes.offsets()[rowCount];
+            }
+        }
+        return total;
+    }
+
+    /** Concatenates batches of one schema. */
+    public static Batch concatenate(List<Batch> batches) {
+        Batch last = EMPTY;
+        int rowCount = 0;
+        for (Batch batch : batches) {
+            rowCount = Math.addExact(rowCount, batch.rowCount);
+            last = batch.isEmpty() ? last : batch;
+        }
+        if (rowCount == last.rowCount) {
+            return last;
+        }
+        int timeColumn = last.findTimeColumn();
+        BatchBuilder builder = new BatchBuilder(last, rowCount);
+        for (Batch batch : batches) {
+            builder.appendRange(batch, 0, batch.rowCount);
+            timeColumn = batch.isEmpty() || batch.findTimeColumn() == timeColumn ? timeColumn : -1;
+        }
+        return timeColumn >= 0 ? builder.buildWithTimeColumn(timeColumn) : builder.build();
+    }
+}

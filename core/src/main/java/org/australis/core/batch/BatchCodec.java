@@ -1,0 +1,136 @@
+package org.australis.core.batch;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+
+/**
+ * The self-describing binary form of a batch. Integers are stored as offsets from the column's minimum in 0, 1, 2, 4
+ * or 8 bytes. Doubles are stored as their bits.
+ */
+public final class BatchCodec {
+    public static final int MAX_ROW_COUNT = 1 << 22;
+    public static final int MAX_COLUMN_COUNT = 1024;
+
+    /** Constant columns take no bytes per row, so the encoded length alone does not bound the decoded size. */
+    private static final long MAX_VALUE_COUNT = 1L << 23;
+
+    private static final PhysicalType[] TYPES = PhysicalType.values();
+
+    private BatchCodec() {}
+
+    public static byte[] encode(Batch batch) {
+        WireWriter writer = new WireWriter(Math.toIntExact(batch.estimateBytes() + 16L * (batch.columns().length + 2)));
+        write(writer, batch);
+        return writer.toByteArray();
+    }
+
+    public static Batch decode(byte[] bytes) {
+        return read(new WireReader(bytes));
+    }
+
+    /** Writes a batch, or throws LIMIT_EXCEEDED if it is too large to be read again. */
+    public static void write(WireWriter writer, Batch batch) {
+        int rowCount = batch.rowCount();
+        if (rowCount > MAX_ROW_COUNT || (long) rowCount * batch.columns().length > MAX_VALUE_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a batch of " + rowCount + " rows and " + batch.columns().length + " columns exceeds the limit of "
+                            + MAX_ROW_COUNT + " rows or " + MAX_VALUE_COUNT + " values");
+        }
+        writer.writeVarLong(rowCount);
+        if (rowCount == 0) {
+            return;
+        }
+        writer.writeVarLong(batch.columns().length);
+        for (Column column : batch.columns()) {
+            writeColumn(writer, column, rowCount);
+        }
+        int timeColumn = batch.findTimeColumn();
+        writer.writeVarLong(timeColumn + 1L);
+        if (timeColumn < 0) {
+            PackedIntegers.writeLongs(writer, batch.times(), rowCount);
+        }
+    }
+
+    public static Batch read(WireReader reader) {
+        int rowCount = reader.readCount(MAX_ROW_COUNT);
+        if (rowCount == 0) {
+            return Batch.EMPTY;
+        }
+        Column[] columns = new Column[reader.readCount((int) Math.min(MAX_COLUMN_COUNT, MAX_VALUE_COUNT / rowCount))];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = readColumn(reader, rowCount);
+        }
+        int timeColumn = reader.readCount(columns.length) - 1;
+        if (timeColumn < 0) {
+            return new Batch(rowCount, PackedIntegers.readLongs(reader, rowCount), columns);
+        }
+        if (columns[timeColumn] instanceof Column.Longs times) {
+            return new Batch(rowCount, times.values(), columns);
+        }
+        throw reader.createError("time column " + timeColumn + " does not hold 64-bit integers");
+    }
+
+    private static void writeColumn(WireWriter writer, Column column, int rowCount) {
+        writer.writeEnum(column.physicalType());
+        boolean[] nulls = column.nulls();
+        writer.writeBoolean(nulls != null);
+        if (nulls != null) {
+            BitSet bits = new BitSet(rowCount);
+            for (int row = 0; row < rowCount; row++) {
+                bits.set(row, nulls[row]);
+            }
+            writer.writeBytes(bits.toByteArray());
+        }
+        switch (column) {
+            case Column.Ints ints -> PackedIntegers.writeInts(writer, ints.values(), rowCount);
+            case Column.Longs longs -> PackedIntegers.writeLongs(writer, longs.values(), rowCount);
+            case Column.Doubles doubles ->
+                writer.reserve(rowCount * Double.BYTES).asDoubleBuffer().put(doubles.values(), 0, rowCount);
+            case Column.Bytes bytes -> {
+                int[] lengths = new int[rowCount];
+                Arrays.setAll(lengths, bytes::getLength);
+                PackedIntegers.writeInts(writer, lengths, rowCount);
+                writer.writeRaw(bytes.data(), 0, bytes.offsets()[rowCount]);
+            }
+        }
+    }
+
+    private static Column readColumn(WireReader reader, int rowCount) {
+        PhysicalType type = reader.readEnum(TYPES);
+        boolean[] nulls = null;
+        if (reader.readBoolean()) {
+            BitSet bits = BitSet.valueOf(reader.readBytes());
+            nulls = new boolean[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                nulls[row] = bits.get(row);
+            }
+        }
+        return switch (type) {
+            case INT -> new Column.Ints(PackedIntegers.readInts(reader, rowCount), nulls);
+            case LONG -> new Column.Longs(PackedIntegers.readLongs(reader, rowCount), nulls);
+            case DOUBLE -> {
+                ByteBuffer view = reader.readView((long) rowCount * Double.BYTES);
+                double[] values = new double[rowCount];
+                view.asDoubleBuffer().get(values);
+                yield new Column.Doubles(values, nulls);
+            }
+            case BYTES -> {
+                int[] lengths = PackedIntegers.readInts(reader, rowCount);
+                int[] offsets = new int[rowCount + 1];
+                for (int row = 0; row < rowCount; row++) {
+                    if (lengths[row] < 0 || lengths[row] > reader.remaining() - offsets[row]) {
+                        throw reader.createError("row " + row + " has the invalid length " + lengths[row]);
+                    }
+                    offsets[row + 1] = offsets[row] + lengths[row];
+                }
+                yield new Column.Bytes(offsets, reader.readRaw(offsets[rowCount]), nulls);
+            }
+        };
+    }
+}

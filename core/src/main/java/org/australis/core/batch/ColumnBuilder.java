@@ -1,0 +1,139 @@
+package org.australis.core.batch;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.australis.core.schema.PhysicalType;
+import org.jspecify.annotations.Nullable;
+
+/** Appends values of one physical type. Columns that it has built stay valid while it keeps appending. */
+public final class ColumnBuilder {
+    private final PhysicalType type;
+    private int size;
+    private int capacity;
+    private int[] ints = {};
+    private long[] longs = {};
+    private double[] doubles = {};
+    private int[] offsets = {0};
+    private byte[] data = {};
+    private boolean @Nullable [] nulls;
+
+    public ColumnBuilder(PhysicalType type, int initialCapacity) {
+        this.type = type;
+        reserve(initialCapacity);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void appendInt(int value) {
+        reserve(1);
+        ints[size++] = value;
+    }
+
+    public void appendLong(long value) {
+        reserve(1);
+        longs[size++] = value;
+    }
+
+    public void appendDouble(double value) {
+        reserve(1);
+        doubles[size++] = value;
+    }
+
+    public void appendBytes(byte[] bytes, int offset, int length) {
+        reserve(1);
+        int start = offsets[size];
+        int end = Math.addExact(start, length);
+        if (end > data.length) {
+            data = Arrays.copyOf(data, Math.max(end, data.length * 2));
+        }
+        System.arraycopy(bytes, offset, data, start, length);
+        offsets[++size] = end;
+    }
+
+    public void appendString(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        appendBytes(bytes, 0, bytes.length);
+    }
+
+    public void appendNull() {
+        reserve(1);
+        allocateNulls()[size] = true;
+        if (type == PhysicalType.BYTES) {
+            offsets[size + 1] = offsets[size];
+        }
+        size++;
+    }
+
+    /** Appends one row of a column of the same physical type. */
+    public void appendRow(Column source, int row) {
+        if (source.isNull(row)) {
+            appendNull();
+        } else if (source instanceof Column.Doubles column) {
+            appendDouble(column.values()[row]);
+        } else if (source instanceof Column.Longs column) {
+            appendLong(column.values()[row]);
+        } else if (source instanceof Column.Ints column) {
+            appendInt(column.values()[row]);
+        } else if (source instanceof Column.Bytes column) {
+            appendBytes(column.data(), column.offsets()[row], column.getLength(row));
+        }
+    }
+
+    /** Appends {@code count} consecutive rows of a column of the same physical type. */
+    public void appendRange(Column source, int firstRow, int count) {
+        reserve(count);
+        boolean[] sourceNulls = source.nulls();
+        if (sourceNulls != null) {
+            System.arraycopy(sourceNulls, firstRow, allocateNulls(), size, count);
+        }
+        int newSize = size + count;
+        switch (source) {
+            case Column.Ints column -> System.arraycopy(column.values(), firstRow, ints, size, count);
+            case Column.Longs column -> System.arraycopy(column.values(), firstRow, longs, size, count);
+            case Column.Doubles column -> System.arraycopy(column.values(), firstRow, doubles, size, count);
+            case Column.Bytes column -> {
+                for (int row = firstRow; row < firstRow + count; row++) {
+                    appendBytes(column.data(), column.offsets()[row], column.getLength(row));
+                }
+            }
+        }
+        size = newSize;
+    }
+
+    public Column build() {
+        return switch (type) {
+            case INT -> new Column.Ints(ints, nulls);
+            case LONG -> new Column.Longs(longs, nulls);
+            case DOUBLE -> new Column.Doubles(doubles, nulls);
+            case BYTES -> new Column.Bytes(offsets, data, nulls);
+        };
+    }
+
+    private boolean[] allocateNulls() {
+        if (nulls == null) {
+            nulls = new boolean[capacity];
+        }
+        return nulls;
+    }
+
+    private void reserve(int rowCount) {
+        if (size + rowCount > capacity) {
+            grow(Math.max(size + rowCount, capacity * 2));
+        }
+    }
+
+    private void grow(int newCapacity) {
+        capacity = newCapacity;
+        switch (type) {
+            case INT -> ints = Arrays.copyOf(ints, capacity);
+            case LONG -> longs = Arrays.copyOf(longs, capacity);
+            case DOUBLE -> doubles = Arrays.copyOf(doubles, capacity);
+            case BYTES -> offsets = Arrays.copyOf(offsets, capacity + 1);
+        }
+        if (nulls != null) {
+            nulls = Arrays.copyOf(nulls, capacity);
+        }
+    }
+}

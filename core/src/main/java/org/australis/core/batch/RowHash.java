@@ -1,0 +1,64 @@
+package org.australis.core.batch;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** Row hashes. Their values are part of the wire format: they select partitions and identify rows. */
+public final class RowHash {
+    private static final long SEED = 0x9E37_79B9_7F4A_7C15L;
+    private static final long NULL_BITS = 0x6A09_E667_F3BC_C909L;
+
+    private RowHash() {}
+
+    /** Hashes the key columns of each row. As in SQL grouping, 0.0 equals -0.0, NaN equals NaN and NULL equals NULL. */
+    public static long[] hashKeys(Batch batch, List<Integer> keyColumns) {
+        long[] hashes = new long[batch.rowCount()];
+        for (int i = 0; i < keyColumns.size() && hashes.length > 0; i++) {
+            mixColumn(hashes, batch.getColumn(keyColumns.get(i)), 0.0);
+        }
+        return hashes;
+    }
+
+    /** Returns a digest of the rows and their result times. Digests of disjoint batches add up, in any order. */
+    public static long computeDigest(Batch batch) {
+        long[] hashes = Arrays.copyOf(batch.times(), batch.rowCount());
+        Arrays.setAll(hashes, row -> mix(hashes[row] + SEED));
+        for (Column column : batch.columns()) {
+            mixColumn(hashes, column, -0.0);
+        }
+        return Arrays.stream(hashes).sum();
+    }
+
+    /** The SplitMix64 finalizer. */
+    public static long mix(long value) {
+        long bits = (value ^ (value >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
+        bits = (bits ^ (bits >>> 27)) * 0x94D0_49BB_1331_11EBL;
+        return bits ^ (bits >>> 31);
+    }
+
+    /** Adding a {@code zero} of 0.0 turns -0.0 into 0.0; adding -0.0 keeps the sign. */
+    private static void mixColumn(long[] hashes, Column column, double zero) {
+        for (int row = 0; row < hashes.length; row++) {
+            long bits = column.isNull(row) ? NULL_BITS : getBits(column, row, zero);
+            hashes[row] = mix((hashes[row] + SEED) * SEED + bits);
+        }
+    }
+
+    private static long getBits(Column column, int row, double zero) {
+        if (column instanceof Column.Doubles doubles) {
+            return Double.doubleToLongBits(doubles.values()[row] + zero);
+        }
+        if (column instanceof Column.Longs longs) {
+            return longs.values()[row];
+        }
+        if (column instanceof Column.Ints ints) {
+            return ints.values()[row];
+        }
+        Column.Bytes bytes = (Column.Bytes) column;
+        long hash = SEED;
+        for (int index = bytes.offsets()[row]; index < bytes.offsets()[row + 1]; index++) {
+            hash = mix(hash + bytes.data()[index] + SEED);
+        }
+        return hash;
+    }
+}

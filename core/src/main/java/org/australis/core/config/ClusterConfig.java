@@ -1,0 +1,41 @@
+package org.australis.core.config;
+
+import java.util.List;
+import java.util.Map;
+import org.australis.core.AustralisException;
+
+/**
+ * The content of {@code cluster.yaml}.
+ *
+ * @param catalogVoters the nodes that form the initial Raft group
+ * @param socksPorts under WAN emulation, the loopback SOCKS5 port of each region; otherwise empty
+ */
+public record ClusterConfig(List<Node> nodes, List<String> catalogVoters, Map<String, Integer> socksPorts) {
+    /**
+     * One node.
+     *
+     * @param port the port of the binary protocol
+     * @param url the base URL of the HTTP API
+     */
+    public record Node(String name, String region, String host, int port, String url) {}
+
+    public Node getNode(String name) {
+        for (Node node : nodes) {
+            if (node.name().equals(name)) {
+                return node;
+            }
+        }
+        throw new AustralisException(AustralisException.Code.NOT_FOUND, "the cluster has no node '" + name + "'");
+    }
+
+    public List<String> listRegions() {
+        return nodes.stream().map(Node::region).distinct().sorted().toList();
+    }
+
+    public List<String> listNodeNames(String region) {
+        return nodes.stream()
+                .filter(node -> node.region().equals(region))
+                .map(Node::name)
+                .toList();
+    }
+}

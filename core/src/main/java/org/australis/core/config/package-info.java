@@ -1,0 +1,2 @@
+/** The static description of a cluster. */
+package org.australis.core.config;

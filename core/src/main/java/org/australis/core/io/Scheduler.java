@@ -1,0 +1,34 @@
+package org.australis.core.io;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The event loop. A task must not block, and should run for about 1 ms at most. */
+public interface Scheduler {
+    /** A scheduled task. */
+    interface Timer {
+        void cancel();
+    }
+
+    /** Runs a task after the tasks that are already queued. */
+    void execute(Runnable task);
+
+    /**
+     * Runs a task when no other task, timer or network event is ready, lowest {@code order} first and then in order of
+     * submission. Background tasks get a small share of a saturated loop, so they are never starved.
+     */
+    void executeInBackground(long order, Runnable task);
+
+    Timer schedule(long delayNanos, Runnable task);
+
+    /** Runs a task after each {@code periodNanos} until the timer is cancelled. Missed runs are not made up. */
+    default Timer scheduleRepeatedly(long periodNanos, Runnable task) {
+        return new RepeatingTimer(this, periodNanos, task);
+    }
+
+    /**
+     * Runs slow, pure computation, such as SQL planning, outside the loop, and completes the future on the loop.
+     * {@code work} must not touch state that the loop modifies.
+     */
+    <T> CompletableFuture<T> offload(Supplier<T> work);
+}

@@ -1,0 +1,47 @@
+package org.australis.core.io;
+
+import java.util.List;
+
+/**
+ * A directory tree of append-only files. Paths are relative and use '/'. Reads and writes go to the page cache and
+ * return at once; only a sync makes them survive a power loss. Failures, such as a full disk, throw {@code
+ * UncheckedIOException}. A failed sync stops the process, because the state of the file is then unknown.
+ */
+public interface Storage {
+    /** An open file. */
+    interface File {
+        long size();
+
+        /** Appends all of the bytes, or throws and appends none. */
+        void append(byte[] bytes, int offset, int length);
+
+        /** Reads exactly {@code length} bytes. */
+        void read(long position, byte[] target, int offset, int length);
+
+        void truncate(long size);
+
+        /**
+         * Calls back when the earlier writes and the file's path are durable. Callbacks of one file run in request
+         * order, also if the file is closed or deleted in the meantime.
+         */
+        void sync(Runnable callback);
+
+        void close();
+    }
+
+    /** Opens a file, creating it and its directories if needed. */
+    File open(String path);
+
+    boolean exists(String path);
+
+    /** Returns the sorted names of a directory's files and subdirectories, or none if it does not exist. */
+    List<String> list(String directory);
+
+    /** Deletes a file or a directory tree, if it exists. After a power loss it may exist again. */
+    void delete(String path);
+
+    /** Replaces {@code target} atomically at once, and calls back when the replacement is durable. */
+    void rename(String source, String target, Runnable callback);
+
+    long getUsableBytes();
+}

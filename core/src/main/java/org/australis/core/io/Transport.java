@@ -1,0 +1,34 @@
+package org.australis.core.io;
+
+import java.util.function.Function;
+
+/** Ordered, reliable connections that carry frames. A connection may go silent without closing. */
+public interface Transport {
+    int MAX_FRAME_BYTES = 1 << 20;
+
+    /** One end of a connection. */
+    interface Connection {
+        /** Sends a frame and takes ownership of the array. The caller limits the bytes in flight. */
+        void send(byte[] frame);
+
+        /** Closes the connection or abandons the attempt. The local handler gets no further callback. */
+        void close();
+    }
+
+    /** Receives the events of one connection. */
+    interface Handler {
+        /** The outgoing connection is established, so frames can be sent. Not called for an accepted connection. */
+        void onConnect();
+
+        void onFrame(byte[] frame);
+
+        /** The peer closed the connection, or the connection or the attempt failed. */
+        void onClose(String cause);
+    }
+
+    /** Starts one attempt to connect to a node of the cluster. Across a split, the attempt may never finish. */
+    Connection connect(String nodeName, Handler handler);
+
+    /** Accepts connections at this node's address. Clients do not call it. */
+    void listen(Function<Connection, Handler> acceptor);
+}

@@ -1,0 +1,2 @@
+/** Types, batches, wire format and the injected I/O interfaces. */
+package org.australis.core;

@@ -1,0 +1,2 @@
+/** Column types, schemas and table definitions. */
+package org.australis.core.schema;

@@ -1,0 +1,79 @@
+package org.australis.core.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.io.Storage;
+import org.jspecify.annotations.Nullable;
+
+/** One checksummed value that is replaced atomically. Writes that overlap are coalesced into the latest. */
+public final class SnapshotFile {
+    private final Storage storage;
+    private final String path;
+    private final FileFormat format;
+    private List<Runnable> pendingCallbacks = new ArrayList<>();
+    private byte @Nullable [] pendingValue;
+    private boolean writing;
+    private boolean closed;
+
+    public SnapshotFile(Storage storage, String path, FileFormat format) {
+        this.storage = storage;
+        this.path = path;
+        this.format = format;
+    }
+
+    /** Returns the stored value, or null if there is none. Throws CORRUPT if the file is damaged. */
+    public byte @Nullable [] read() {
+        if (!storage.exists(path)) {
+            return null;
+        }
+        RecordFile file = RecordFile.open(storage, path, format);
+        try {
+            return file.read(RecordFile.HEADER_BYTES);
+        } finally {
+            file.close();
+        }
+    }
+
+    /** Calls back when this value or a later one is durable. */
+    public void write(byte[] value, Runnable callback) {
+        pendingValue = value;
+        pendingCallbacks.add(callback);
+        startWrite();
+    }
+
+    /** Abandons the writes in progress. No further callback runs. */
+    public void close() {
+        closed = true;
+    }
+
+    private void startWrite() {
+        if (writing || closed || pendingValue == null) {
+            return;
+        }
+        String temporaryPath = path + ".tmp";
+        storage.delete(temporaryPath);
+        RecordFile file = RecordFile.open(storage, temporaryPath, format);
+        try {
+            file.append(pendingValue);
+            List<Runnable> callbacks = pendingCallbacks;
+            pendingCallbacks = new ArrayList<>();
+            pendingValue = null;
+            writing = true;
+            file.sync(() -> {
+                if (!closed) {
+                    storage.rename(temporaryPath, path, () -> finishWrite(callbacks));
+                }
+            });
+        } finally {
+            file.close();
+        }
+    }
+
+    private void finishWrite(List<Runnable> callbacks) {
+        writing = false;
+        if (!closed) {
+            callbacks.forEach(Runnable::run);
+            startWrite();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Checksummed, versioned file formats on top of the injected storage. */
+package org.australis.core.storage;

@@ -1,0 +1,2 @@
+/** Event time: int64 nanoseconds since the Unix epoch, in UTC. */
+package org.australis.core.time;

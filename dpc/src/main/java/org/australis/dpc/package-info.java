@@ -1,0 +1,2 @@
+/** SUnion, lanes and revision. */
+package org.australis.dpc;

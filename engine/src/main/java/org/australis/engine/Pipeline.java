@@ -1,0 +1,33 @@
+package org.australis.engine;
+
+import org.australis.core.batch.Batch;
+import org.australis.core.wire.WireWriter;
+
+/**
+ * One instance of a fragment's operators: a deterministic state machine. The rows that it emits, as a multiset, depend
+ * only on the multiset of its input rows, not on their order, batch edges or the boundaries in between.
+ */
+public interface Pipeline {
+    /** Adds rows whose result times are at or after the last boundary and before the next one. */
+    void accept(int port, Batch batch);
+
+    /**
+     * Declares that all input before {@code boundary} has been accepted, and returns the output with result times from
+     * the previous boundary up to this one, in any order.
+     *
+     * @throws org.australis.core.AustralisException LIMIT_EXCEEDED, here or in {@link #accept}, if the state or the
+     *     pending output exceeds the memory quota; the pipeline is then unusable
+     */
+    Batch advance(long boundary);
+
+    /** Returns an independent copy. Call it only between {@link #advance} and the next {@link #accept}. */
+    Pipeline fork();
+
+    /** Writes the state. Call it only between {@link #advance} and the next {@link #accept}. */
+    void writeCheckpoint(WireWriter writer);
+
+    long estimateStateBytes();
+
+    /** Returns how many expression evaluations failed and yielded NULL. */
+    long getErrorCount();
+}

@@ -1,0 +1,34 @@
+package org.australis.engine.operator;
+
+import java.util.function.Consumer;
+import org.australis.core.batch.Batch;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+
+/**
+ * A deterministic state machine over batches and boundaries. Input rows arrive in any order between two boundaries.
+ * After {@code advance(T)}, exactly the output rows with a result time below T have been emitted. A row may be emitted
+ * during {@code accept} only if its result time is that of an accepted row.
+ */
+public interface Operator {
+    /** Accepts a non-empty batch. Large output is emitted in several batches. */
+    void accept(int port, Batch batch, Consumer<Batch> output);
+
+    /** Advances to a boundary, which may be {@code Timestamps.END}. The cost must not grow with an idle gap. */
+    void advance(long boundary, Consumer<Batch> output);
+
+    /** Returns an independent copy, which shares immutable state. */
+    Operator fork();
+
+    void writeState(WireWriter writer);
+
+    /** Restores state into a new operator. */
+    void readState(WireReader reader);
+
+    /** Returns the approximate heap size of the state, in constant time. */
+    long estimateStateBytes();
+
+    default long getErrorCount() {
+        return 0;
+    }
+}

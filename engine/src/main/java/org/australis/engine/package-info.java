@@ -1,0 +1,2 @@
+/** Physical plan, operators and expression code generation. */
+package org.australis.engine;

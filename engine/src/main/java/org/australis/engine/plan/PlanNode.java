@@ -1,0 +1,225 @@
+package org.australis.engine.plan;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.jspecify.annotations.Nullable;
+
+/** An operator and its inputs. Equal subtrees of one fragment are executed once. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "node")
+public sealed interface PlanNode {
+    List<Field> WINDOW_FIELDS =
+            List.of(new Field("window_start", DataType.TIMESTAMP), new Field("window_end", DataType.TIMESTAMP));
+
+    Schema schema();
+
+    List<PlanNode> inputs();
+
+    /** The rows that arrive at one port of the fragment. */
+    record Input(int port, Schema schema) implements PlanNode {
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of();
+        }
+    }
+
+    /** Keeps the rows for which {@code predicate} is true and computes {@code projections}. Result times are kept. */
+    record Calc(PlanNode input, @Nullable Expression predicate, List<Expression> projections, Schema schema)
+            implements PlanNode {
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /** UNION ALL. Result times are kept. */
+    record Union(List<PlanNode> inputs) implements PlanNode {
+        @Override
+        public Schema schema() {
+            return inputs.getFirst().schema();
+        }
+    }
+
+    /**
+     * Emits each row once per tumbling or hopping window that contains it, with the window's bounds appended. Result
+     * times are kept. Windows that begin before the query's start are omitted.
+     */
+    record WindowAssign(PlanNode input, int timeColumn, long slide, long size) implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema().append(WINDOW_FIELDS);
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Appends the bounds of each row's session. {@code window_end} is the last row's time plus {@code gap}, and the
+     * result time is {@code window_end + time.maxOffset}.
+     */
+    record SessionAssign(PlanNode input, TimeColumn time, List<Integer> keys, long gap) implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema().append(WINDOW_FIELDS);
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Aggregates tumbling ({@code slide == size}) or hopping windows over panes of {@code gcd(slide, size)}. The output
+     * is window_start, window_end, the keys and the aggregates, at result time {@code window_end + delay}; {@code delay}
+     * is -1 on a table's time column. Windows that begin before the query's start are omitted.
+     *
+     * <p>PARTIAL emits the pane start, the keys and the state columns at result time {@code pane end + delay}. FINAL
+     * reads that layout, so its {@code timeColumn} is 0 and its keys are 1 to n.
+     */
+    record WindowAggregate(
+            PlanNode input,
+            Phase phase,
+            int timeColumn,
+            long slide,
+            long size,
+            long delay,
+            List<Integer> keys,
+            List<AggregateCall> calls)
+            implements PlanNode {
+        /** The part of the aggregation that this node does. */
+        public enum Phase {
+            SINGLE,
+            PARTIAL,
+            FINAL
+        }
+
+        @Override
+        public Schema schema() {
+            List<Field> keyFields = input.schema().select(keys).fields();
+            if (phase == Phase.PARTIAL) {
+                return Schema.of(new Field("pane_start", DataType.TIMESTAMP))
+                        .append(keyFields)
+                        .append(PartialAggregateLayout.listStateFields(calls));
+            }
+            return new Schema(WINDOW_FIELDS)
+                    .append(keyFields)
+                    .append(calls.stream().map(AggregateCall::result).toList());
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Groups by keys that include the column {@code time}. The output is the keys and the aggregates, at result time
+     * {@code time + time.maxOffset}.
+     */
+    record GroupAggregate(PlanNode input, TimeColumn time, List<Integer> keys, List<AggregateCall> calls)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema()
+                    .select(keys)
+                    .append(calls.stream().map(AggregateCall::result).toList());
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Keeps the first {@code limit} rows of each partition, whose keys include the column {@code time}. Ties break by
+     * column values. The result time is {@code time + time.maxOffset}.
+     *
+     * @param emitRank whether to append the BIGINT row number; false for the partial top-N of a scan
+     */
+    record TopN(PlanNode input, TimeColumn time, List<Integer> keys, List<SortKey> order, int limit, boolean emitRank)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return emitRank ? input.schema().append(List.of(new Field("row_number", DataType.BIGINT))) : input.schema();
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Appends aggregates over {@code RANGE BETWEEN preceding PRECEDING AND CURRENT ROW}, ordered by {@code time}. The
+     * result time is {@code time + time.maxOffset}.
+     */
+    record Over(PlanNode input, TimeColumn time, List<Integer> keys, long preceding, List<AggregateCall> calls)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema()
+                    .append(calls.stream().map(AggregateCall::result).toList());
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Joins rows with equal non-null keys, {@code lower <= rightTime - leftTime <= upper} and a true {@code condition}.
+     * The key lists may be empty. A pair's result time is the later of its rows' result times; a SEMI row has that of its
+     * earliest pair. An unmatched row's is {@code max(its own, leftTime + upper + rightTime.maxOffset)}.
+     */
+    record IntervalJoin(
+            PlanNode left,
+            PlanNode right,
+            JoinType type,
+            List<Integer> leftKeys,
+            List<Integer> rightKeys,
+            TimeColumn leftTime,
+            TimeColumn rightTime,
+            long lower,
+            long upper,
+            @Nullable Expression condition)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return type.deriveSchema(left.schema(), right.schema());
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(left, right);
+        }
+    }
+
+    /** Joins each row to the rows of a reference table, which is the right side. Result times are kept. */
+    record ReferenceJoin(
+            PlanNode input,
+            String table,
+            Schema tableSchema,
+            JoinType type,
+            List<Integer> keys,
+            List<Integer> tableKeys,
+            @Nullable Expression condition)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return type.deriveSchema(input.schema(), tableSchema);
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+}

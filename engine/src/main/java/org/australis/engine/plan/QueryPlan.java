@@ -1,0 +1,51 @@
+package org.australis.engine.plan;
+
+import java.util.List;
+import org.australis.core.schema.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query as a graph of scans and stages, independent of any cluster. Each scan and each stage but the last has exactly
+ * one consuming port, so the graph is a tree. Stages are in topological order. There is at least one, and the last one
+ * produces the result and is not partitioned.
+ *
+ * @param schema the result's columns, with the user's names
+ * @param referenceTables the reference tables that any fragment reads
+ */
+public record QueryPlan(Schema schema, List<Scan> scans, List<Stage> stages, List<String> referenceTables) {
+    /** What scans and stages have in common. */
+    public sealed interface Step {
+        PlanNode root();
+
+        /**
+         * Returns how far back in result time input can affect output, or {@code Timestamps.END} if that is unbounded. A
+         * pipeline that starts empty at {@code T - lookback} emits the right rows from T on.
+         */
+        long lookback();
+
+        /** Returns the output columns whose hash selects the partition of the consuming stage. */
+        List<Integer> outputKeys();
+    }
+
+    /**
+     * The part of a query that runs beside each ingest partition of a table. Port 0 of {@code root} gets whole rows,
+     * possibly also those of pruned streams. The lookback is finite.
+     *
+     * @param streamPredicate a necessary condition on the table's stream and site columns, or null to read every stream
+     */
+    public record Scan(
+            String table, @Nullable Expression streamPredicate, PlanNode root, long lookback, List<Integer> outputKeys)
+            implements Step {}
+
+    /**
+     * A part of a query that runs as {@code partitionCount} fragments.
+     *
+     * @param inputs the producer of each port of {@code root}
+     */
+    public record Stage(
+            List<StageInput> inputs, PlanNode root, int partitionCount, long lookback, List<Integer> outputKeys)
+            implements Step {}
+
+    /** Refers to {@code scans[index]} or {@code stages[index]}. */
+    public record StageInput(boolean scan, int index) {}
+}

@@ -1,0 +1,4 @@
+package org.australis.engine.plan;
+
+/** One ORDER BY term. */
+public record SortKey(int column, boolean descending, boolean nullsFirst) {}

@@ -1,0 +1,2 @@
+/** Cluster launcher, WAN emulator, load generator and checkers. */
+package org.australis.lab;

@@ -1,0 +1,24 @@
+package org.australis.protocol;
+
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
+import org.australis.core.io.Storage;
+import org.australis.protocol.rpc.Rpc;
+import org.australis.protocol.session.Messenger;
+
+/** A node or client of a cluster, with the services that its components share. All use one event loop. */
+public record Endpoint(
+        String name, String region, ClusterConfig config, Environment environment, Messenger messenger, Rpc rpc) {
+    public Scheduler scheduler() {
+        return environment.scheduler();
+    }
+
+    public Storage storage() {
+        return environment.storage();
+    }
+
+    public long monotonicNanos() {
+        return environment.clock().monotonicNanos();
+    }
+}

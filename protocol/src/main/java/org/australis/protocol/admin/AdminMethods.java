@@ -1,0 +1,71 @@
+package org.australis.protocol.admin;
+
+import java.util.List;
+import java.util.Map;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.protocol.rpc.RpcMethod;
+
+/** The client-facing calls. Every node serves all of them. */
+public final class AdminMethods {
+    public static final RpcMethod<SqlRequest, SqlResponse> EXECUTE_SQL =
+            new RpcMethod<>("execute_sql", SqlRequest.class, SqlResponse.class);
+    /** Answered from the node's copy of the catalog, so it works during a split. */
+    public static final RpcMethod<NameRequest, TableDescription> DESCRIBE_TABLE =
+            new RpcMethod<>("describe_table", NameRequest.class, TableDescription.class);
+    /** Answered from the node's copy of the catalog, so it works during a split. */
+    public static final RpcMethod<NameRequest, QueryDescription> DESCRIBE_QUERY =
+            new RpcMethod<>("describe_query", NameRequest.class, QueryDescription.class);
+
+    public static final RpcMethod<ReferenceRows, SqlResponse> LOAD_REFERENCE_TABLE =
+            new RpcMethod<>("load_reference_table", ReferenceRows.class, SqlResponse.class);
+    /** The request names a query, or is empty for the whole cluster. */
+    public static final RpcMethod<NameRequest, ClusterStatus> GET_STATUS =
+            new RpcMethod<>("get_status", NameRequest.class, ClusterStatus.class);
+
+    private AdminMethods() {}
+
+    /** Names a table or query. */
+    public record NameRequest(String name) {}
+
+    /** One or more statements, which run in order up to the first error. */
+    public record SqlRequest(String sql) {}
+
+    /** One result per statement. */
+    public record SqlResponse(List<StatementResult> results) {}
+
+    /** A message, and a table of text for SHOW and EXPLAIN. */
+    public record StatementResult(String message, List<String> columns, List<List<String>> rows) {}
+
+    /** The whole content of a reference table, in the form of {@code BatchCodec}. */
+    public record ReferenceRows(String table, byte[] batch) {}
+
+    /**
+     * What a source needs to know.
+     *
+     * @param membersByRegion the nodes of each region's ingest partition, primary first
+     */
+    public record TableDescription(
+            TableDefinition definition, List<StreamDescription> streams, Map<String, List<String>> membersByRegion) {}
+
+    /** A stream. {@code site} is empty if it has none, and {@code start} is the time before which it has no rows. */
+    public record StreamDescription(String name, String site, String region, long start) {}
+
+    /**
+     * What a subscriber needs to know.
+     *
+     * @param id never reused, unlike the name
+     * @param keyColumns the columns that identify an alert across corrections
+     * @param outputStage the index of the last stage
+     * @param outputNodes the replicas of the last stage
+     */
+    public record QueryDescription(
+            long id,
+            String name,
+            Schema schema,
+            List<Integer> keyColumns,
+            long start,
+            long maxDelayNanos,
+            int outputStage,
+            List<String> outputNodes) {}
+}

@@ -1,0 +1,52 @@
+package org.australis.protocol.admin;
+
+import java.util.List;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+
+/** The cluster as one node can see it. Timestamps are event-time nanoseconds. */
+public record ClusterStatus(
+        boolean catalogAvailable, List<NodeStatus> nodes, List<StreamStatus> streams, List<QueryStatus> queries) {
+    /** A node. {@code ready} means that it answered and has a copy of the catalog. */
+    public record NodeStatus(
+            String name, String region, String url, boolean reachable, boolean ready, long heapUsedBytes) {}
+
+    /** A stream. {@code state} is active, paused, closed or unknown. */
+    public record StreamStatus(
+            String table,
+            String name,
+            String site,
+            String region,
+            String state,
+            long committedFrontier,
+            long liveFrontier) {}
+
+    /** A query. The state, frontiers and missing input are those of its most advanced output replica. */
+    public record QueryStatus(
+            String name,
+            FeedState state,
+            long maxDelayNanos,
+            long stableFrontier,
+            long liveFrontier,
+            List<MissingInput> missing,
+            List<FragmentStatus> fragments) {}
+
+    /**
+     * One replica of a fragment.
+     *
+     * @param errorCount expression evaluations that failed and yielded NULL
+     * @param failure why the replica has stopped, or empty
+     */
+    public record FragmentStatus(
+            long queryId,
+            int stage,
+            int partition,
+            String node,
+            FeedState state,
+            long stableFrontier,
+            long liveFrontier,
+            List<MissingInput> missing,
+            long stateBytes,
+            long errorCount,
+            String failure) {}
+}

@@ -1,0 +1,2 @@
+/** The calls that clients make to any node. */
+package org.australis.protocol.admin;

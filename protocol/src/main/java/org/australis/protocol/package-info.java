@@ -1,0 +1,2 @@
+/** Sessions, feeds and the messages that nodes and clients share. */
+package org.australis.protocol;

@@ -1,0 +1,18 @@
+package org.australis.protocol.session;
+
+import java.util.function.Function;
+
+/** Opens and accepts sessions. */
+public interface Messenger {
+    /**
+     * Returns a session that opens as soon as the node is reachable, and reopens after each failure until it is closed.
+     * The node may be the local one.
+     */
+    Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler);
+
+    /** Accepts sessions of a service. An accepted session is open when {@code acceptor} gets it. */
+    void listen(Service service, Function<Session, SessionHandler> acceptor);
+
+    /** Returns whether a frame has arrived recently from a node on any connection. */
+    boolean isResponsive(String nodeName);
+}

@@ -1,0 +1,12 @@
+package org.australis.protocol.session;
+
+/** What a session is for. The ordinals are part of the wire format. */
+public enum Service {
+    RPC,
+    FEED,
+    SOURCE,
+    INGEST_REPLICATION,
+    RAFT,
+    CATALOG_WATCH,
+    REPLICA_RECOVERY
+}

@@ -1,0 +1,44 @@
+package org.australis.protocol.session;
+
+import java.util.function.Consumer;
+import org.australis.core.wire.WireWriter;
+
+/**
+ * An ordered, reliable message channel to one peer. Between {@code onOpen} and {@code onClose}, the peer receives a
+ * prefix of the messages sent. No handler callback runs inside a call of this interface.
+ */
+public interface Session {
+    int MAX_MESSAGE_BYTES = 64 << 20;
+
+    /** Returns the name of the node or client at the other end. */
+    String getPeerName();
+
+    boolean isOpen();
+
+    /**
+     * Encodes a message at once and queues it. All messages that are queued for one peer in one turn of the event loop
+     * leave in one frame. Does nothing if the session is not open.
+     */
+    void send(Consumer<WireWriter> encoder);
+
+    /**
+     * Returns whether the session is open and its connection has credit. After it has returned false for lack of credit,
+     * {@code onWritable} follows. {@link #send} does not check credit.
+     */
+    boolean isWritable();
+
+    /** Returns the time since the last frame from the peer, or {@code Long.MAX_VALUE} if the session is not open. */
+    long getSilenceNanos();
+
+    /** Returns the smallest recent round trip of the connection, or 0 if none has been measured. */
+    long getRoundTripNanos();
+
+    /** Converts a reading of the peer's monotonic clock to the local one. */
+    long toLocalNanos(long peerMonotonicNanos);
+
+    /**
+     * Closes the session for good, after the queued messages. The local handler gets no further callback. If this is the
+     * accepting end, the connecting end opens a new session after a short delay.
+     */
+    void close();
+}

@@ -1,0 +1,17 @@
+package org.australis.protocol.session;
+
+import org.australis.core.wire.WireReader;
+
+/** Receives the events of a session. If {@code onMessage} throws, the error is logged and the session is reset. */
+public interface SessionHandler {
+    /** On the connecting side, the session has opened or reopened. The peer has a new handler with no state. */
+    default void onOpen(Session session) {}
+
+    /** {@code message} is valid only during the call. */
+    void onMessage(Session session, WireReader message);
+
+    default void onWritable(Session session) {}
+
+    /** The peer closed the session, or its connection failed or was silent for 3 s. */
+    default void onClose(Session session) {}
+}

@@ -1,0 +1,9 @@
+package org.australis.protocol.session;
+
+/** Selects the connection, so that backlog never queues in front of live data. */
+public enum TrafficClass {
+    /** The accepting side sends a frame at least every 100 ms, so the connecting side can detect a failure quickly. */
+    LIVE,
+    /** Backlog and other large transfers. */
+    BULK
+}

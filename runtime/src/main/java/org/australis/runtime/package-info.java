@@ -1,0 +1,2 @@
+/** The real event loop, sockets and files. */
+package org.australis.runtime;

@@ -1,0 +1,2 @@
+/** The node process and its HTTP API. */
+package org.australis.server;

@@ -1,0 +1,2 @@
+/** The real cluster code under a seeded scheduler with faults. */
+package org.australis.simulation;

@@ -1,0 +1,2 @@
+/** SQL front end and planner. */
+package org.australis.sql;

@@ -1,0 +1,2 @@
+/** A simulated clock, network and disk on one thread. */
+package org.australis.testkit;
