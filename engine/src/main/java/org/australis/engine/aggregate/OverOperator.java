@@ -1,0 +1,43 @@
+package org.australis.engine.aggregate;
+
+import org.australis.core.batch.Batch;
+import java.util.function.Consumer;
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.PlanNode;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+/** Executes {@link PlanNode.Over}. */
+@SuppressWarnings("DoNotCallSuggester")
+public final class OverOperator implements Operator {
+    public OverOperator(PlanNode.Over node, long queryStart) {}
+
+    @Override
+    public void accept(int port, Batch batch, Consumer<Batch> output) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void advance(long boundary, Consumer<Batch> output) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Operator fork() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void writeState(WireWriter writer) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void readState(WireReader reader) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long estimateStateBytes() {
+        throw new UnsupportedOperationException();
+    }
+}

@@ -1,0 +1,2 @@
+/** Top-N ranking. */
+package org.australis.engine.rank;

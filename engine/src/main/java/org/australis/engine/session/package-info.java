@@ -1,0 +1,2 @@
+/** Session windows. */
+package org.australis.engine.session;
