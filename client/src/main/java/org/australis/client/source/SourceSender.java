@@ -1,9 +1,10 @@
 package org.australis.client.source;
 
-import org.australis.core.batch.Batch;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.batch.Batch;
+import org.australis.protocol.Endpoint;
+
 /** Sends the segments of one table to its ingest partitions, and keeps each until it is acknowledged. */
 public final class SourceSender {
     public SourceSender(Endpoint endpoint, String table) {}
