@@ -13,6 +13,8 @@ public enum ScalarFunction {
     LESS_OR_EQUAL,
     GREATER,
     GREATER_OR_EQUAL,
+    /** Equality in which NULL equals NULL. */
+    IS_NOT_DISTINCT_FROM,
     IS_NULL,
     IS_NOT_NULL,
     IS_TRUE,
@@ -22,21 +24,32 @@ public enum ScalarFunction {
     /** Condition and result pairs, then the ELSE result. */
     CASE,
     COALESCE,
-    /** Converts to the call's type. */
+    /**
+     * Converts to the call's type. It truncates to INT, BIGINT and TIMESTAMP, and rounds half away from zero to DECIMAL.
+     * As numbers, TIMESTAMP and INTERVAL are nanoseconds.
+     */
     CAST,
     /** Numbers, or TIMESTAMP and INTERVAL operands. */
     ADD,
     /** Numbers, or TIMESTAMP and INTERVAL operands. */
     SUBTRACT,
+    /** Numbers, or an INTERVAL and a number. */
     MULTIPLY,
+    /** Numbers or INTERVAL operands. It truncates if the call's type is INT or BIGINT. */
     DIVIDE,
     MODULO,
     NEGATE,
     ABS,
     SIGN,
+    /** A number, or a TIMESTAMP and the INTERVAL to whose multiple since the epoch it is rounded. */
     FLOOR,
+    /** The arguments of {@link #FLOOR}. */
     CEIL,
+    /** A number and an optional count of fractional digits. It rounds half away from zero. */
     ROUND,
+    /** The arguments of {@link #ROUND}. It rounds toward zero. */
+    TRUNCATE,
+    /** NULL if any argument is NULL, as is {@link #LEAST}. */
     GREATEST,
     LEAST,
     SQRT,
@@ -56,11 +69,26 @@ public enum ScalarFunction {
     CONCAT,
     UPPER,
     LOWER,
+    /** Text and an optional set of characters, by default a space. So are LTRIM and RTRIM. */
     TRIM,
+    LTRIM,
+    RTRIM,
     CHAR_LENGTH,
+    /** Text, a one-based start and an optional length, in code points. */
     SUBSTRING,
+    /** The text to find, then the text to search. The result is one-based, or 0. */
+    POSITION,
+    /** Text, a separator and a zero-based field index. */
+    SPLIT_INDEX,
     REPLACE,
+    /** Text, a pattern and an optional escape character. */
     LIKE,
+    /**
+     * A VARCHAR field name and a TIMESTAMP, in UTC. The fields are YEAR, QUARTER, MONTH, WEEK, DAY, DOY, DOW (Sunday is
+     * 1), ISODOW, HOUR, MINUTE, SECOND and EPOCH (whole seconds), and MILLISECOND, MICROSECOND and NANOSECOND, which
+     * include the seconds.
+     */
+    EXTRACT,
     /** Two right ascension and declination pairs, all in degrees. */
     ANGULAR_SEPARATION,
     /** Decimal text or a DOUBLE to a TIMESTAMP, rounded once to the precision of the call's type. */

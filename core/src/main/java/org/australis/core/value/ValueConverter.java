@@ -1,0 +1,124 @@
+package org.australis.core.value;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Base64;
+import java.util.Locale;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
+import org.australis.core.time.Timestamps;
+
+/** Converts a non-null Java value or text to the Java class of a SQL type. */
+final class ValueConverter {
+    private ValueConverter() {}
+
+    static Object convert(DataType type, Object value) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Boolean.valueOf(convertBoolean(type, value));
+            case INT -> Integer.valueOf((int) convertInteger(type, value, Integer.MIN_VALUE, Integer.MAX_VALUE));
+            case BIGINT -> Long.valueOf(convertInteger(type, value, Long.MIN_VALUE, Long.MAX_VALUE));
+            case DECIMAL -> convertDecimal(type, value);
+            case DOUBLE -> Double.valueOf(convertDouble(type, value));
+            case VARCHAR -> requireText(type, value);
+            case BINARY -> convertBinary(type, value);
+            case TIMESTAMP -> convertTimestamp(type, value);
+            case INTERVAL -> convertInterval(type, value);
+        };
+    }
+
+    private static boolean convertBoolean(DataType type, Object value) {
+        if (value instanceof Boolean flag) {
+            return flag;
+        }
+        return switch (value.toString().strip().toLowerCase(Locale.ROOT)) {
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
+            default -> throw createError(value, "is not a valid " + type + "; expected true or false");
+        };
+    }
+
+    private static long convertInteger(DataType type, Object value, long minimum, long maximum) {
+        if (value instanceof Integer || value instanceof Long) {
+            long number = ((Number) value).longValue();
+            if (number >= minimum && number <= maximum) {
+                return number;
+            }
+        }
+        BigDecimal decimal = readDecimal(type, value);
+        if (decimal.compareTo(BigDecimal.valueOf(minimum)) < 0 || decimal.compareTo(BigDecimal.valueOf(maximum)) > 0) {
+            throw createError(value, "is out of range for " + type + " (" + minimum + " to " + maximum + ")");
+        }
+        if (decimal.scale() > 0 && decimal.stripTrailingZeros().scale() > 0) {
+            throw createError(value, "has a fraction, but the type is " + type);
+        }
+        return decimal.longValue();
+    }
+
+    /** Rounds half away from zero to the scale, as a SQL assignment does. */
+    private static BigDecimal convertDecimal(DataType type, Object value) {
+        BigDecimal decimal = readDecimal(type, value).setScale(type.scale(), RoundingMode.HALF_UP);
+        if (decimal.precision() > type.precision()) {
+            throw createError(value, "is out of range for " + type);
+        }
+        return decimal;
+    }
+
+    private static BigDecimal readDecimal(DataType type, Object value) {
+        return NumberParser.parseDecimal(
+                value instanceof Number ? value.toString() : requireText(type, value), type.toString());
+    }
+
+    private static double convertDouble(DataType type, Object value) {
+        if (value instanceof Double || value instanceof Float || value instanceof Integer || value instanceof Long) {
+            return ((Number) value).doubleValue();
+        }
+        return NumberParser.parseDouble(value instanceof Number ? value.toString() : requireText(type, value));
+    }
+
+    private static byte[] convertBinary(DataType type, Object value) {
+        if (value instanceof byte[] bytes) {
+            return bytes;
+        }
+        try {
+            return Base64.getDecoder().decode(requireText(type, value).strip());
+        } catch (IllegalArgumentException exception) {
+            throw createError(value, "is not valid Base64: " + exception.getMessage());
+        }
+    }
+
+    private static Instant convertTimestamp(DataType type, Object value) {
+        Instant instant = switch (value) {
+            case Instant same -> same;
+            case OffsetDateTime dateTime -> dateTime.toInstant();
+            case ZonedDateTime dateTime -> dateTime.toInstant();
+            case LocalDateTime dateTime -> dateTime.toInstant(ZoneOffset.UTC);
+            default -> Timestamps.toInstant(TimestampParser.parseTimestamp(requireText(type, value)));
+        };
+        if (Timestamps.fromInstant(instant) % Math.powExact(10L, 9 - type.precision()) != 0) {
+            throw createError(value, "has more than the " + type.precision() + " fractional digits of " + type);
+        }
+        return instant;
+    }
+
+    private static Duration convertInterval(DataType type, Object value) {
+        return Duration.ofNanos(
+                Durations.parseSignedDuration(value instanceof Duration ? value.toString() : requireText(type, value)));
+    }
+
+    private static String requireText(DataType type, Object value) {
+        if (value instanceof CharSequence text) {
+            return text.toString();
+        }
+        throw createError(value, "of class " + value.getClass().getSimpleName() + " cannot be converted to " + type);
+    }
+
+    private static AustralisException createError(Object value, String cause) {
+        return AustralisException.invalid(Values.quoteText(value.toString()) + " " + cause);
+    }
+}

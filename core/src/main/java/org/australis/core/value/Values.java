@@ -1,0 +1,167 @@
+package org.australis.core.value;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Base64;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.schema.DataType;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts column values to and from Java objects, text and JSON.
+ *
+ * <p>The Java classes are Boolean, Integer, Long, BigDecimal, Double, String, byte[], Instant and Duration, and null is
+ * SQL NULL. An invalid value throws an INVALID {@link AustralisException} that names the value and the cause, and appends
+ * nothing; the caller adds the row and column. To append whole rows or nothing, convert every value first.
+ */
+public final class Values {
+    private Values() {}
+
+    /**
+     * Validates a value and returns it as the Java class of {@code type}. A String is parsed as text, and any Number is
+     * accepted for a numeric type that can hold it.
+     */
+    public static @Nullable Object convertObject(DataType type, @Nullable Object value) {
+        if (value != null) {
+            return ValueConverter.convert(type, value);
+        }
+        if (!type.nullable()) {
+            throw AustralisException.invalid("the value is NULL, but the column is " + type + " NOT NULL");
+        }
+        return null;
+    }
+
+    /** Like {@link #convertObject}, for a JSON scalar. A null or missing node is SQL NULL. */
+    public static @Nullable Object convertJson(DataType type, @Nullable JsonNode node) {
+        if (node == null || node.isNull() || node.isMissingNode()) {
+            return convertObject(type, null);
+        }
+        if (node.isContainerNode()) {
+            throw AustralisException.invalid(
+                    "expected " + type + ", but found a JSON " + (node.isArray() ? "array" : "object"));
+        }
+        if (type.kind() == DataType.Kind.VARCHAR || !(node.isNumber() || node.isBoolean())) {
+            return convertObject(type, node.asText());
+        }
+        if (node.isDouble() && !Double.isFinite(node.doubleValue())) {
+            throw AustralisException.invalid("the JSON number is out of range for " + type);
+        }
+        return convertObject(type, node.isNumber() ? node.numberValue() : Boolean.valueOf(node.booleanValue()));
+    }
+
+    public static void appendObject(ColumnBuilder builder, DataType type, @Nullable Object value) {
+        appendConverted(builder, convertObject(type, value));
+    }
+
+    /** Parses and appends text. Only a null reference is SQL NULL: the caller applies the file's null marker. */
+    public static void appendText(ColumnBuilder builder, DataType type, @Nullable String text) {
+        appendObject(builder, type, text);
+    }
+
+    public static void appendJson(ColumnBuilder builder, DataType type, @Nullable JsonNode node) {
+        appendConverted(builder, convertJson(type, node));
+    }
+
+    /** Appends a result of {@link #convertObject} or {@link #convertJson} for the builder's column. */
+    public static void appendConverted(ColumnBuilder builder, @Nullable Object value) {
+        switch (value) {
+            case null -> builder.appendNull();
+            case Double number -> builder.appendDouble(number);
+            case Integer number -> builder.appendInt(number);
+            case Long number -> builder.appendLong(number);
+            case Instant instant -> builder.appendLong(Timestamps.fromInstant(instant));
+            case String text -> builder.appendString(text);
+            case Boolean flag -> builder.appendInt(flag ? 1 : 0);
+            case BigDecimal decimal ->
+                builder.appendLong(decimal.unscaledValue().longValueExact());
+            case Duration duration -> builder.appendLong(duration.toNanos());
+            case byte[] bytes -> builder.appendBytes(bytes, 0, bytes.length);
+            default ->
+                throw new IllegalArgumentException(
+                        "unconverted value of " + value.getClass().getName());
+        }
+    }
+
+    public static @Nullable Object readObject(Column column, int row, DataType type) {
+        if (column.isNull(row)) {
+            return null;
+        }
+        return switch (column) {
+            case Column.Ints ints -> decodeInteger(type, ints.values()[row]);
+            case Column.Longs longs -> decodeInteger(type, longs.values()[row]);
+            case Column.Doubles doubles -> doubles.values()[row];
+            case Column.Bytes bytes ->
+                type.kind() == DataType.Kind.VARCHAR
+                        ? bytes.getString(row)
+                        : Arrays.copyOfRange(bytes.data(), bytes.offsets()[row], bytes.offsets()[row + 1]);
+        };
+    }
+
+    /** Returns the Java object for the physical value of a type that is stored as an integer. */
+    public static Object decodeInteger(DataType type, long value) {
+        return switch (type.kind()) {
+            case BOOLEAN -> Boolean.valueOf(value != 0);
+            case INT -> Integer.valueOf((int) value);
+            case BIGINT -> Long.valueOf(value);
+            case DECIMAL -> BigDecimal.valueOf(value, type.scale());
+            case TIMESTAMP -> Timestamps.toInstant(value);
+            case INTERVAL -> Duration.ofNanos(value);
+            case DOUBLE, VARCHAR, BINARY -> throw new IllegalArgumentException(type + " is not stored as an integer");
+        };
+    }
+
+    /** Returns text that {@link #appendText} reads back as the same value, or null for SQL NULL. */
+    public static @Nullable String formatText(Column column, int row, DataType type) {
+        Object value = readObject(column, row, type);
+        return value == null ? null : formatObject(value);
+    }
+
+    /** Formats a Java value. Timestamps and intervals are ISO 8601, and BINARY is Base64. */
+    public static String formatObject(Object value) {
+        return switch (value) {
+            case BigDecimal decimal -> decimal.toPlainString();
+            case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
+            default -> value.toString();
+        };
+    }
+
+    /** Writes one JSON value. NaN and the infinities are strings, as are the types that JSON lacks. */
+    public static void writeJson(JsonGenerator generator, Column column, int row, DataType type) throws IOException {
+        switch (readObject(column, row, type)) {
+            case null -> generator.writeNull();
+            case Boolean flag -> generator.writeBoolean(flag);
+            case Double number when !Double.isFinite(number) -> generator.writeString(formatObject(number));
+            case Number number -> generator.writeNumber(formatObject(number));
+            case Object value -> generator.writeString(formatObject(value));
+        }
+    }
+
+    /** Returns the value that {@link #writeJson} writes, as a tree node. */
+    public static JsonNode readJson(Column column, int row, DataType type) {
+        JsonNodeFactory factory = JsonNodeFactory.instance;
+        return switch (readObject(column, row, type)) {
+            case null -> factory.nullNode();
+            case Boolean flag -> factory.booleanNode(flag);
+            case Integer number -> factory.numberNode(number);
+            case Long number -> factory.numberNode(number);
+            case BigDecimal number -> factory.numberNode(number);
+            case Double number when Double.isFinite(number) -> factory.numberNode(number);
+            case Object value -> factory.textNode(formatObject(value));
+        };
+    }
+
+    /** Quotes user text for an error message, and truncates it if it is long. */
+    public static String quoteText(String text) {
+        int maxLength = 64;
+        return "'" + (text.length() <= maxLength ? text : text.substring(0, maxLength) + "...") + "'";
+    }
+}

@@ -1,0 +1,48 @@
+package org.australis.engine;
+
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
+import org.australis.engine.plan.Expression;
+import org.jspecify.annotations.Nullable;
+
+/** Decides from a stream's name and site whether a scan can read rows of that stream. */
+public final class StreamMatcher {
+    private final TableDefinition table;
+    private final @Nullable Projection predicate;
+
+    private StreamMatcher(TableDefinition table, @Nullable Projection predicate) {
+        this.table = table;
+        this.predicate = predicate;
+    }
+
+    /**
+     * Compiles a matcher.
+     *
+     * @param streamPredicate a condition on the table's stream and site columns, or null to match every stream
+     */
+    public static StreamMatcher compile(TableDefinition table, @Nullable Expression streamPredicate) {
+        return new StreamMatcher(table, streamPredicate == null ? null : Projection.compile(List.of(streamPredicate)));
+    }
+
+    /** A stream or site name that is not a value of its column's type matches, because pruning must be conservative. */
+    public boolean matches(String stream, String site) {
+        if (predicate == null) {
+            return true;
+        }
+        BatchBuilder builder = new BatchBuilder(table.schema(), 1);
+        for (int index = 0; index < table.schema().size(); index++) {
+            String text = index == table.streamColumn() ? stream : index == table.siteColumn() ? site : null;
+            try {
+                Values.appendText(
+                        builder.getColumn(index), table.schema().getType(index).withNullable(true), text);
+            } catch (AustralisException exception) {
+                return true;
+            }
+        }
+        builder.endRow(0);
+        return predicate.evaluate(builder.build()).batch().getInts(0)[0] != 0;
+    }
+}
