@@ -23,7 +23,15 @@ public final class AdminMethods {
     public static final RpcMethod<NameRequest, ClusterStatus> GET_STATUS =
             new RpcMethod<>("get_status", NameRequest.class, ClusterStatus.class);
 
+    public static final RpcMethod<Ping, PingResponse> PING = new RpcMethod<>("ping", Ping.class, PingResponse.class);
+
     private AdminMethods() {}
+
+    /** Asks whether a node is alive. */
+    public record Ping() {}
+
+    /** {@code catalogAvailable} is whether the node is in contact with a catalog leader. */
+    public record PingResponse(boolean catalogAvailable) {}
 
     /** Names a table or query. */
     public record NameRequest(String name) {}

@@ -4,9 +4,17 @@ import java.util.List;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 
-/** The cluster as one node can see it. Timestamps are event-time nanoseconds. */
+/**
+ * The cluster as one node can see it. Timestamps are event-time nanoseconds.
+ *
+ * @param ready whether the catalog is available and the round trips between all regions have been measured
+ */
 public record ClusterStatus(
-        boolean catalogAvailable, List<NodeStatus> nodes, List<StreamStatus> streams, List<QueryStatus> queries) {
+        boolean ready,
+        boolean catalogAvailable,
+        List<NodeStatus> nodes,
+        List<StreamStatus> streams,
+        List<QueryStatus> queries) {
     /** A node. {@code ready} means that it answered and has a copy of the catalog. */
     public record NodeStatus(
             String name, String region, String url, boolean reachable, boolean ready, long heapUsedBytes) {}

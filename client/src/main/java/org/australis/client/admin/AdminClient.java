@@ -1,0 +1,137 @@
+package org.australis.client.admin;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.NameRequest;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.admin.AdminMethods.ReferenceRows;
+import org.australis.protocol.admin.AdminMethods.SqlRequest;
+import org.australis.protocol.admin.AdminMethods.SqlResponse;
+import org.australis.protocol.admin.AdminMethods.TableDescription;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.admin.HedgedCall;
+import org.australis.protocol.admin.MonitoredCall;
+import org.australis.protocol.rpc.RpcMethod;
+
+/**
+ * Calls {@link AdminMethods} on whichever node answers, preferring the client's region. Call it on the endpoint's event
+ * loop. A future fails with the node's {@code AustralisException}, or with UNAVAILABLE if no node answers in 15 s.
+ */
+public final class AdminClient {
+    private static final long TIMEOUT_NANOS = 15 * Timestamps.SECOND;
+    private static final long ATTEMPT_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+    private static final long HEDGE_DELAY_NANOS = 150 * Timestamps.MILLISECOND;
+
+    private final Endpoint endpoint;
+    private final List<String> nodeNames;
+
+    public AdminClient(Endpoint endpoint) {
+        this.endpoint = endpoint;
+        this.nodeNames = listNodesByPreference(endpoint);
+    }
+
+    /** Runs statements. They are sent once: after UNAVAILABLE, any prefix of them may have taken effect. */
+    public CompletableFuture<SqlResponse> executeSql(String sql) {
+        return selectNode()
+                .thenCompose(
+                        node -> MonitoredCall.start(endpoint, node, AdminMethods.EXECUTE_SQL, new SqlRequest(sql)));
+    }
+
+    /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */
+    public CompletableFuture<SqlResponse> loadReferenceTable(String table, Batch rows) {
+        ReferenceRows request = new ReferenceRows(table, BatchCodec.encode(rows));
+        return selectNode()
+                .thenCompose(node -> MonitoredCall.start(endpoint, node, AdminMethods.LOAD_REFERENCE_TABLE, request));
+    }
+
+    public CompletableFuture<TableDescription> describeTable(String table) {
+        return callIdempotent(AdminMethods.DESCRIBE_TABLE, new NameRequest(table));
+    }
+
+    public CompletableFuture<QueryDescription> describeQuery(String query) {
+        return callIdempotent(AdminMethods.DESCRIBE_QUERY, new NameRequest(query));
+    }
+
+    /** Returns the status of one query, or of the whole cluster if {@code query} is empty. */
+    public CompletableFuture<ClusterStatus> getStatus(String query) {
+        return callIdempotent(AdminMethods.GET_STATUS, new NameRequest(query));
+    }
+
+    /** The call is hedged by a ping, so that a slow answer does not make several nodes do the same work. */
+    private <R> CompletableFuture<R> callIdempotent(RpcMethod<NameRequest, R> method, NameRequest request) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        sendIdempotent(method, request, endpoint.monotonicNanos() + TIMEOUT_NANOS, result);
+        return result;
+    }
+
+    private <R> void sendIdempotent(
+            RpcMethod<NameRequest, R> method, NameRequest request, long deadlineNanos, CompletableFuture<R> result) {
+        Futures.addCallbacks(
+                selectNode(),
+                node -> Futures.addCallbacks(
+                        endpoint.rpc().call(node, method, request, ATTEMPT_TIMEOUT_NANOS), result::complete, error -> {
+                            if (error.code() != AustralisException.Code.UNAVAILABLE
+                                    || endpoint.monotonicNanos() >= deadlineNanos) {
+                                result.completeExceptionally(error);
+                                return;
+                            }
+                            nodeNames.remove(node);
+                            nodeNames.addLast(node);
+                            endpoint.scheduler()
+                                    .schedule(
+                                            HEDGE_DELAY_NANOS,
+                                            () -> sendIdempotent(method, request, deadlineNanos, result));
+                        }),
+                result::completeExceptionally);
+    }
+
+    /** Returns the first node to answer a ping, and prefers it from then on. */
+    private CompletableFuture<String> selectNode() {
+        return HedgedCall.start(
+                        endpoint.scheduler(),
+                        List.copyOf(nodeNames),
+                        HEDGE_DELAY_NANOS,
+                        TIMEOUT_NANOS,
+                        node -> endpoint.rpc()
+                                .call(node, AdminMethods.PING, new AdminMethods.Ping(), ATTEMPT_TIMEOUT_NANOS)
+                                .thenApply(response -> node))
+                .thenApply(node -> {
+                    nodeNames.remove(node);
+                    nodeNames.addFirst(node);
+                    return node;
+                });
+    }
+
+    /** Lists up to three nodes of the client's region, then one node of each region in turn. */
+    private static List<String> listNodesByPreference(Endpoint endpoint) {
+        ClusterConfig config = endpoint.config();
+        List<String> localNodes = new ArrayList<>(config.listNodeNames(endpoint.region()));
+        Collections.shuffle(localNodes, endpoint.environment().random());
+        if (localNodes.remove(endpoint.name())) {
+            localNodes.addFirst(endpoint.name());
+        }
+        Set<String> nodeNames = new LinkedHashSet<>(localNodes.subList(0, Math.min(3, localNodes.size())));
+        List<List<String>> nodesByRegion =
+                config.listRegions().stream().map(config::listNodeNames).toList();
+        for (int index = 0; nodeNames.size() < config.nodes().size(); index++) {
+            for (List<String> regionNodes : nodesByRegion) {
+                if (index < regionNodes.size()) {
+                    nodeNames.add(regionNodes.get(index));
+                }
+            }
+        }
+        return new ArrayList<>(nodeNames);
+    }
+}
