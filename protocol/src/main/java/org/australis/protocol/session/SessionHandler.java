@@ -1,5 +1,6 @@
 package org.australis.protocol.session;
 
+import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 
 /** Receives the events of a session. If {@code onMessage} throws, the error is logged and the session is reset. */
@@ -11,6 +12,12 @@ public interface SessionHandler {
     void onMessage(Session session, WireReader message);
 
     default void onWritable(Session session) {}
+
+    /**
+     * On the connecting side, the node refused the token (UNAUTHORIZED) or the protocol version (INVALID). If the session
+     * was open, {@code onClose} follows. It keeps retrying until it is closed.
+     */
+    default void onRefusal(Session session, AustralisException cause) {}
 
     /** The peer closed the session, or its connection failed or was silent for 3 s. */
     default void onClose(Session session) {}

@@ -5,5 +5,7 @@ public enum TrafficClass {
     /** The accepting side sends a frame at least every 100 ms, so the connecting side can detect a failure quickly. */
     LIVE,
     /** Backlog and other large transfers. */
-    BULK
+    BULK,
+    /** Requests and responses, which neither delay live data nor queue behind backlog. */
+    CONTROL
 }

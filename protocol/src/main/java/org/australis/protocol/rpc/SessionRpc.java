@@ -1,0 +1,38 @@
+package org.australis.protocol.rpc;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.australis.core.io.Scheduler;
+import org.australis.protocol.session.Messenger;
+import org.australis.protocol.session.Service;
+
+/** Calls over one session per node. The session opens with the first call and closes when it has been idle. */
+public final class SessionRpc implements Rpc {
+    private final Messenger messenger;
+    private final Scheduler scheduler;
+    private final RpcServer server;
+    private final Map<String, RpcChannel> channels = new HashMap<>();
+
+    /** {@code failureListener} gets each exception of a handler that is not an {@code AustralisException}. */
+    public SessionRpc(Messenger messenger, Scheduler scheduler, Consumer<Throwable> failureListener) {
+        this.messenger = messenger;
+        this.scheduler = scheduler;
+        server = new RpcServer(failureListener);
+        messenger.listen(Service.RPC, session -> server);
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return channels.computeIfAbsent(
+                        nodeName, key -> new RpcChannel(messenger, scheduler, key, () -> channels.remove(key)))
+                .call(method, request, timeoutNanos);
+    }
+
+    @Override
+    public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        server.register(method, handler);
+    }
+}

@@ -1,0 +1,98 @@
+package org.australis.protocol.session;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Transport;
+import org.australis.core.wire.WireWriter;
+
+/** Packs the outgoing records of one connection into frames, and accounts for credit in both directions. */
+final class FrameWriter {
+    static final int DATA_FRAME = 0;
+    static final int REFUSAL_FRAME = 1;
+
+    /** Well below the transport's limit, so that a slow link still delivers a frame within the silence timeout. */
+    static final int MAX_BODY_BYTES = 256 << 10;
+
+    static final int CREDIT_BYTES = 4 << 20;
+
+    private static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
+    private static final int ACKNOWLEDGEMENT_THRESHOLD_BYTES = CREDIT_BYTES / 16;
+    private static final int MAX_RETAINED_BYTES = 64 << 10;
+
+    private final Transport.Connection connection;
+    private final Clock clock;
+    private final PeerClock peerClock;
+    private WireWriter body = new WireWriter();
+    private long bytesInFlight;
+    private int bytesToAcknowledge;
+    private long lastSendTime;
+
+    FrameWriter(Transport.Connection connection, Clock clock, PeerClock peerClock) {
+        this.connection = connection;
+        this.clock = clock;
+        this.peerClock = peerClock;
+    }
+
+    void writeOpen(long sessionId, Service service) {
+        beginRecord(RecordType.OPEN, sessionId, 1);
+        body.writeEnum(service);
+    }
+
+    void writeClose(long sessionId) {
+        beginRecord(RecordType.CLOSE, sessionId, 0);
+    }
+
+    void writeMessage(long sessionId, byte[] bytes, int length) {
+        int offset = 0;
+        do {
+            int partLength = Math.min(length - offset, MAX_BODY_BYTES);
+            beginRecord(offset + partLength < length ? RecordType.CHUNK : RecordType.MESSAGE, sessionId, partLength);
+            body.writeVarLong(partLength);
+            body.writeRaw(bytes, offset, partLength);
+            offset += partLength;
+        } while (offset < length);
+    }
+
+    /** Sends the queued records. With none, the frame is a heartbeat. */
+    void sendFrame() {
+        lastSendTime = clock.monotonicNanos();
+        ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.size()).order(ByteOrder.LITTLE_ENDIAN);
+        frame.put((byte) DATA_FRAME).putLong(lastSendTime).putLong(peerClock.createEcho(lastSendTime));
+        frame.putInt(bytesToAcknowledge).put(body.array(), 0, body.size());
+        bytesToAcknowledge = 0;
+        bytesInFlight += body.size();
+        if (body.array().length > MAX_RETAINED_BYTES) {
+            body = new WireWriter();
+        }
+        body.clear();
+        connection.send(frame.array());
+    }
+
+    long getLastSendTime() {
+        return lastSendTime;
+    }
+
+    boolean hasCredit() {
+        return bytesInFlight + body.size() < CREDIT_BYTES;
+    }
+
+    /** Accounts for a received frame, and returns whether the peer needs an acknowledgement now. */
+    boolean recordReceipt(int acknowledgedBytes, int bodyBytes) {
+        if (acknowledgedBytes < 0 || acknowledgedBytes > bytesInFlight) {
+            throw AustralisException.corrupt(
+                    "the peer acknowledged " + acknowledgedBytes + " bytes, but " + bytesInFlight + " are in flight");
+        }
+        bytesInFlight -= acknowledgedBytes;
+        bytesToAcknowledge += bodyBytes;
+        return bytesToAcknowledge >= ACKNOWLEDGEMENT_THRESHOLD_BYTES;
+    }
+
+    private void beginRecord(RecordType type, long sessionId, int payloadBytes) {
+        if (body.size() > 0 && body.size() + payloadBytes > MAX_BODY_BYTES) {
+            sendFrame();
+        }
+        body.writeVarLong(type.createTag(sessionId));
+    }
+}

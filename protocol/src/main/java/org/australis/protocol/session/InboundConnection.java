@@ -1,0 +1,73 @@
+package org.australis.protocol.session;
+
+import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
+import org.australis.core.io.Transport;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An accepted connection. It becomes a link when its handshake is valid. */
+final class InboundConnection implements Transport.Handler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(InboundConnection.class);
+    private static final long HANDSHAKE_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+
+    private final SessionMessenger messenger;
+    private final Transport.Connection connection;
+    private final String token;
+    private final Scheduler.Timer handshakeTimer;
+    private @Nullable Link link;
+    private boolean refused;
+
+    InboundConnection(SessionMessenger messenger, Transport.Connection connection, String token) {
+        this.messenger = messenger;
+        this.connection = connection;
+        this.token = token;
+        handshakeTimer = messenger.getScheduler().schedule(HANDSHAKE_TIMEOUT_NANOS, connection::close);
+    }
+
+    @Override
+    public void onConnect() {}
+
+    @Override
+    public void onFrame(byte[] frame) {
+        if (link != null) {
+            link.receiveFrame(frame);
+        } else if (!refused) {
+            authenticate(frame);
+        }
+    }
+
+    @Override
+    public void onClose(String cause) {
+        handshakeTimer.cancel();
+        if (link != null) {
+            link.close(cause);
+        }
+    }
+
+    private void authenticate(byte[] frame) {
+        try {
+            Handshake handshake = Handshake.authenticate(frame, token);
+            handshakeTimer.cancel();
+            link = new Link(messenger, connection, handshake.name(), handshake.trafficClass(), null);
+            messenger.addLink(link);
+        } catch (AustralisException exception) {
+            LOGGER.warn("Refusing a connection: {}", exception.getMessage());
+            refused = true;
+            if (exception.code() == AustralisException.Code.CORRUPT) {
+                connection.close();
+                return;
+            }
+            // Closing with unread input would reset the connection and could discard the refusal, so the peer or the
+            // handshake timer closes it.
+            WireWriter refusal = new WireWriter();
+            refusal.writeByte(FrameWriter.REFUSAL_FRAME);
+            refusal.writeEnum(exception.code());
+            refusal.writeString(String.valueOf(exception.getMessage()));
+            connection.send(refusal.toByteArray());
+        }
+    }
+}

@@ -1,0 +1,258 @@
+package org.australis.protocol.session;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Transport;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An established connection and the sessions that are multiplexed over it. */
+final class Link {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+    private static final Service[] SERVICES = Service.values();
+
+    /** With ticks 50 ms apart, an idle connection gets a heartbeat at every second tick. */
+    private static final long LIVE_IDLE_NANOS = 60 * Timestamps.MILLISECOND;
+
+    private static final long DEFAULT_IDLE_NANOS = 675 * Timestamps.MILLISECOND;
+    /** Silence is counted in ticks, so that a pause of the local process counts as a single tick. */
+    private static final int SILENCE_TIMEOUT_TICKS = SessionMessenger.toTicks(3 * Timestamps.SECOND);
+
+    private final SessionMessenger messenger;
+    private final Transport.Connection connection;
+    private final String peerName;
+    private final @Nullable Dialer dialer;
+    private final long heartbeatIdleNanos;
+    private final PeerClock peerClock = new PeerClock();
+    private final FrameWriter writer;
+    private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
+    private final Set<MultiplexedSession> blockedSessions = new LinkedHashSet<>();
+    private @Nullable WireWriter partialMessage;
+    private long nextSessionId;
+    private long lastReceiveTime;
+    private int silentTickCount;
+    private boolean hasReceivedFrame;
+    private boolean flushRequested;
+    private boolean closed;
+
+    /** Creates a link. {@code dialer} is null on the accepting side. */
+    Link(
+            SessionMessenger messenger,
+            Transport.Connection connection,
+            String peerName,
+            TrafficClass trafficClass,
+            @Nullable Dialer dialer) {
+        this.messenger = messenger;
+        this.connection = connection;
+        this.peerName = peerName;
+        this.dialer = dialer;
+        heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
+        writer = new FrameWriter(connection, messenger.getClock(), peerClock);
+        lastReceiveTime = messenger.getClock().monotonicNanos();
+    }
+
+    String getPeerName() {
+        return peerName;
+    }
+
+    PeerClock getPeerClock() {
+        return peerClock;
+    }
+
+    boolean hasReceivedFrame() {
+        return hasReceivedFrame;
+    }
+
+    long getSilenceNanos() {
+        return messenger.getClock().monotonicNanos() - lastReceiveTime;
+    }
+
+    void openSession(MultiplexedSession session) {
+        long sessionId = nextSessionId++;
+        sessions.put(sessionId, session);
+        writer.writeOpen(sessionId, session.getService());
+        requestFlush();
+        session.attach(this, sessionId);
+        session.notifyOpen();
+    }
+
+    void closeSession(long sessionId) {
+        blockedSessions.remove(sessions.remove(sessionId));
+        if (!closed) {
+            writer.writeClose(sessionId);
+            requestFlush();
+        }
+    }
+
+    void send(long sessionId, WireWriter message) {
+        if (!closed) {
+            writer.writeMessage(sessionId, message.array(), message.size());
+            requestFlush();
+        }
+    }
+
+    /** Returns whether there is credit. If there is none, queues {@code session} for {@code onWritable}. */
+    boolean checkCredit(MultiplexedSession session) {
+        if (writer.hasCredit()) {
+            return true;
+        }
+        blockedSessions.add(session);
+        return false;
+    }
+
+    void flush() {
+        flushRequested = false;
+        if (!closed) {
+            writer.sendFrame();
+        }
+    }
+
+    void tick(long now) {
+        if (++silentTickCount > SILENCE_TIMEOUT_TICKS) {
+            close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
+        } else if (now - writer.getLastSendTime() >= heartbeatIdleNanos) {
+            requestFlush();
+        }
+    }
+
+    void receiveFrame(byte[] frame) {
+        try {
+            WireReader reader = new WireReader(frame);
+            int frameType = reader.readByte();
+            if (frameType == FrameWriter.REFUSAL_FRAME && dialer != null) {
+                AustralisException.Code code = reader.readEnum(AustralisException.Code.values());
+                String message = "node " + peerName + " refused the connection: " + reader.readString();
+                dialer.onRefusal(new AustralisException(code, message));
+                close(message);
+                return;
+            }
+            if (frameType != FrameWriter.DATA_FRAME) {
+                throw reader.createError("unknown frame type " + frameType);
+            }
+            readHeader(reader);
+            while (reader.remaining() > 0 && !closed) {
+                readRecord(reader);
+            }
+        } catch (AustralisException exception) {
+            LOGGER.warn("Closing the connection with {} after a malformed frame: {}", peerName, exception.getMessage());
+            close(exception.getMessage());
+        }
+        wakeBlockedSessions();
+    }
+
+    void close(String cause) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        LOGGER.debug("The connection with {} closed: {}", peerName, cause);
+        connection.close();
+        messenger.removeLink(this);
+        if (dialer != null) {
+            dialer.onLinkClose();
+        }
+        blockedSessions.clear();
+        List.copyOf(sessions.values()).forEach(MultiplexedSession::notifyClose);
+        sessions.clear();
+    }
+
+    private void requestFlush() {
+        if (!flushRequested) {
+            flushRequested = true;
+            messenger.requestFlush(this);
+        }
+    }
+
+    private void readHeader(WireReader reader) {
+        lastReceiveTime = messenger.getClock().monotonicNanos();
+        silentTickCount = 0;
+        peerClock.recordFrame(lastReceiveTime, reader.readLong(), reader.readLong());
+        // The first frame is answered at once, so that both sides learn the round trip.
+        if (writer.recordReceipt(reader.readInt(), reader.remaining()) || !hasReceivedFrame) {
+            requestFlush();
+        }
+        hasReceivedFrame = true;
+    }
+
+    private void readRecord(WireReader reader) {
+        long tag = reader.readVarLong();
+        long sessionId = RecordType.getSessionId(tag);
+        // Records of a session that this side has closed are discarded.
+        MultiplexedSession session = sessions.get(sessionId);
+        switch (RecordType.getType(tag)) {
+            case OPEN -> {
+                if (dialer != null || session != null) {
+                    throw reader.createError("unexpected OPEN of session " + sessionId);
+                }
+                acceptSession(sessionId, reader.readEnum(SERVICES));
+            }
+            case CLOSE -> {
+                if (session != null) {
+                    sessions.remove(sessionId);
+                    blockedSessions.remove(session);
+                    session.notifyClose();
+                }
+            }
+            case CHUNK -> appendChunk(reader);
+            case MESSAGE -> {
+                WireReader message = readMessage(reader);
+                if (session != null) {
+                    session.notifyMessage(message);
+                }
+            }
+        }
+    }
+
+    private WireReader readMessage(WireReader reader) {
+        if (partialMessage == null) {
+            ByteBuffer view = reader.readView(reader.readVarLong());
+            return new WireReader(view.array(), view.arrayOffset(), view.remaining());
+        }
+        WireWriter message = appendChunk(reader);
+        partialMessage = null;
+        return new WireReader(message.array(), 0, message.size());
+    }
+
+    private WireWriter appendChunk(WireReader reader) {
+        ByteBuffer view = reader.readView(reader.readVarLong());
+        if (partialMessage == null) {
+            partialMessage = new WireWriter(2 * view.remaining());
+        }
+        if (partialMessage.size() + view.remaining() > Session.MAX_MESSAGE_BYTES) {
+            throw reader.createError("a chunked message exceeds " + Session.MAX_MESSAGE_BYTES + " bytes");
+        }
+        partialMessage.writeRaw(view.array(), view.arrayOffset(), view.remaining());
+        return partialMessage;
+    }
+
+    private void acceptSession(long sessionId, Service service) {
+        Function<Session, SessionHandler> acceptor = messenger.findAcceptor(service);
+        if (acceptor == null) {
+            closeSession(sessionId);
+            return;
+        }
+        MultiplexedSession session = new MultiplexedSession(messenger, peerName, service, null);
+        sessions.put(sessionId, session);
+        session.attach(this, sessionId);
+        session.accept(acceptor);
+    }
+
+    /** Wakes sessions in the order in which they blocked. One that exhausts the credit again goes to the end. */
+    private void wakeBlockedSessions() {
+        while (!blockedSessions.isEmpty() && writer.hasCredit()) {
+            MultiplexedSession session = blockedSessions.iterator().next();
+            blockedSessions.remove(session);
+            session.notifyWritable();
+        }
+    }
+}

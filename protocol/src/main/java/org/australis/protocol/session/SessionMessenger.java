@@ -1,0 +1,188 @@
+package org.australis.protocol.session;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
+import org.australis.core.io.Transport;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
+public final class SessionMessenger implements Messenger {
+    private static final long TICK_NANOS = 50 * Timestamps.MILLISECOND;
+    /** Two of the slower heartbeat intervals. */
+    private static final long RESPONSIVE_NANOS = 1500 * Timestamps.MILLISECOND;
+
+    private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+
+    private record DialerKey(String nodeName, TrafficClass trafficClass) {}
+
+    private final String name;
+    private final Environment environment;
+    private final String token;
+    private final Consumer<Throwable> failureListener;
+    private final Map<Service, Function<Session, SessionHandler>> acceptors = new EnumMap<>(Service.class);
+    private final Map<DialerKey, Dialer> dialers = new LinkedHashMap<>();
+    private final Map<String, List<Link>> linksByPeer = new LinkedHashMap<>();
+    private final ArrayDeque<Link> linksToFlush = new ArrayDeque<>();
+    private @Nullable WireWriter spareBuffer;
+    private boolean tickScheduled;
+
+    /** See {@code Endpoints.create} for the parameters. */
+    public SessionMessenger(
+            String name,
+            String region,
+            ClusterConfig config,
+            Environment environment,
+            String token,
+            Consumer<Throwable> failureListener) {
+        this.name = name;
+        this.environment = environment;
+        this.token = token;
+        this.failureListener = failureListener;
+    }
+
+    /** Starts accepting connections from other processes. */
+    public void acceptConnections() {
+        environment.transport().listen(this::acceptConnection);
+    }
+
+    @Override
+    public Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler) {
+        scheduleTick();
+        return dialers.computeIfAbsent(
+                        new DialerKey(nodeName, trafficClass), key -> new Dialer(this, nodeName, trafficClass))
+                .addSession(service, handler);
+    }
+
+    @Override
+    public void listen(Service service, Function<Session, SessionHandler> acceptor) {
+        if (acceptors.putIfAbsent(service, acceptor) != null) {
+            throw new IllegalStateException("service " + service + " already has an acceptor");
+        }
+    }
+
+    @Override
+    public boolean isResponsive(String nodeName) {
+        for (Link link : linksByPeer.getOrDefault(nodeName, List.of())) {
+            if (link.hasReceivedFrame() && link.getSilenceNanos() < RESPONSIVE_NANOS) {
+                return true;
+            }
+        }
+        return isLocal(nodeName);
+    }
+
+    static int toTicks(long nanos) {
+        return (int) (nanos / TICK_NANOS);
+    }
+
+    Clock getClock() {
+        return environment.clock();
+    }
+
+    Scheduler getScheduler() {
+        return environment.scheduler();
+    }
+
+    boolean isLocal(String nodeName) {
+        return name.equals(nodeName);
+    }
+
+    Handshake createHandshake(TrafficClass trafficClass) {
+        return new Handshake(name, token, trafficClass);
+    }
+
+    @Nullable
+    Function<Session, SessionHandler> findAcceptor(Service service) {
+        return acceptors.get(service);
+    }
+
+    void reportFailure(Throwable cause) {
+        failureListener.accept(cause);
+    }
+
+    Transport.Connection openConnection(String nodeName, Transport.Handler handler) {
+        return isLocal(nodeName)
+                ? LoopbackConnection.connect(getScheduler(), handler, this::acceptConnection)
+                : environment.transport().connect(nodeName, handler);
+    }
+
+    void addLink(Link link) {
+        linksByPeer
+                .computeIfAbsent(link.getPeerName(), key -> new ArrayList<>())
+                .add(link);
+        scheduleTick();
+    }
+
+    void removeLink(Link link) {
+        linksByPeer.computeIfPresent(link.getPeerName(), (key, links) -> {
+            links.remove(link);
+            return links.isEmpty() ? null : links;
+        });
+    }
+
+    /** Returns an empty buffer. An encoder that sends another message gets a second one. */
+    WireWriter acquireBuffer() {
+        WireWriter buffer = spareBuffer == null ? new WireWriter() : spareBuffer;
+        spareBuffer = null;
+        buffer.clear();
+        return buffer;
+    }
+
+    void releaseBuffer(WireWriter buffer) {
+        if (buffer.array().length <= MAX_RETAINED_BUFFER_BYTES) {
+            spareBuffer = buffer;
+        }
+    }
+
+    void requestFlush(Link link) {
+        if (linksToFlush.isEmpty()) {
+            getScheduler().execute(this::flushLinks);
+        }
+        linksToFlush.add(link);
+    }
+
+    private Transport.Handler acceptConnection(Transport.Connection connection) {
+        return new InboundConnection(this, connection, token);
+    }
+
+    private void flushLinks() {
+        while (!linksToFlush.isEmpty()) {
+            linksToFlush.remove().flush();
+        }
+    }
+
+    private void scheduleTick() {
+        if (!tickScheduled) {
+            tickScheduled = true;
+            getScheduler().schedule(TICK_NANOS, this::tick);
+        }
+    }
+
+    private void tick() {
+        tickScheduled = false;
+        if (dialers.isEmpty() && linksByPeer.isEmpty()) {
+            return;
+        }
+        scheduleTick();
+        long now = getClock().monotonicNanos();
+        List<Link> links = new ArrayList<>();
+        linksByPeer.values().forEach(links::addAll);
+        links.forEach(link -> link.tick(now));
+        for (Map.Entry<DialerKey, Dialer> entry : new ArrayList<>(dialers.entrySet())) {
+            if (!entry.getValue().tick(now)) {
+                dialers.remove(entry.getKey());
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+package org.australis.testkit;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.australis.core.io.Storage;
+import org.australis.core.time.Timestamps;
+
+/** A disk behind a page cache. It outlives the runs of its process. */
+public final class SimulatedDisk {
+    private static final long WRITEBACK_NANOS = 30 * Timestamps.SECOND;
+
+    private record Rename(String source, String target, FileContent content) {}
+
+    private final EventQueue events;
+    private final SplittableRandom random;
+    private final NavigableMap<String, FileContent> files = new TreeMap<>();
+    private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
+    private final List<Rename> pendingRenames = new ArrayList<>();
+    private long capacityBytes = 1L << 40;
+    private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
+    private long lastCompletionTime;
+    private int powerLossCount;
+
+    SimulatedDisk(EventQueue events, SplittableRandom random) {
+        this.events = events;
+        this.random = random;
+    }
+
+    /** Sets the capacity, initially 1 TiB. An append that would exceed it fails. */
+    public void setCapacity(long bytes) {
+        capacityBytes = bytes;
+    }
+
+    /** Makes each sync and rename take between a quarter of {@code maxNanos} (initially 2 ms) and all of it. */
+    public void setSyncLatency(long maxNanos) {
+        maxSyncNanos = maxNanos;
+    }
+
+    public long getUsedBytes() {
+        long usedBytes = 0;
+        for (FileContent content : files.values()) {
+            usedBytes += content.size();
+        }
+        return usedBytes;
+    }
+
+    /** Returns the sorted paths of all files. */
+    public List<String> listFiles() {
+        return List.copyOf(files.keySet());
+    }
+
+    /** Returns a backup of the current content. */
+    public SimulatedDisk copy() {
+        SimulatedDisk copy = new SimulatedDisk(events, random.split());
+        files.forEach((path, content) -> copy.files.put(path, content.copy()));
+        copy.durableFiles.putAll(copy.files);
+        return copy;
+    }
+
+    Storage mount(SimulatedScheduler scheduler) {
+        return new MountedStorage(scheduler);
+    }
+
+    void losePower() {
+        powerLossCount++;
+        Set<String> renamedPaths = new HashSet<>();
+        int survivingRenameCount = random.nextInt(pendingRenames.size() + 1);
+        pendingRenames.subList(0, survivingRenameCount).forEach(this::makeDurable);
+        pendingRenames.forEach(rename -> renamedPaths.addAll(List.of(rename.source(), rename.target())));
+        pendingRenames.clear();
+        Set<String> paths = new TreeSet<>(files.keySet());
+        paths.addAll(durableFiles.keySet());
+        for (String path : paths) {
+            if (!renamedPaths.contains(path) && random.nextBoolean()) {
+                durableFiles.compute(path, (key, durableContent) -> files.get(key));
+            }
+        }
+        files.clear();
+        durableFiles.forEach((path, content) -> {
+            content.losePower(random);
+            files.put(path, content.copy());
+        });
+        durableFiles.putAll(files);
+    }
+
+    private void makeDurable(Rename rename) {
+        durableFiles.remove(rename.source(), rename.content());
+        durableFiles.put(rename.target(), rename.content());
+    }
+
+    private NavigableMap<String, FileContent> getDescendants(String directory) {
+        // '0' is the character after '/'.
+        return directory.isEmpty() ? files : files.subMap(directory + "/", true, directory + "0", false);
+    }
+
+    private long getUsableBytes() {
+        return Math.max(0, capacityBytes - getUsedBytes());
+    }
+
+    private final class MountedStorage implements Storage {
+        private final SimulatedScheduler scheduler;
+
+        MountedStorage(SimulatedScheduler scheduler) {
+            this.scheduler = scheduler;
+        }
+
+        @Override
+        public File open(String path) {
+            return new OpenFile(this, path, files.computeIfAbsent(path, key -> new FileContent()));
+        }
+
+        @Override
+        public boolean exists(String path) {
+            return files.containsKey(path) || !getDescendants(path).isEmpty();
+        }
+
+        @Override
+        public List<String> list(String directory) {
+            int prefixLength = directory.isEmpty() ? 0 : directory.length() + 1;
+            return getDescendants(directory).keySet().stream()
+                    .map(path -> path.substring(prefixLength).split("/", 2)[0])
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+
+        @Override
+        public void delete(String path) {
+            List<String> paths = new ArrayList<>(getDescendants(path).keySet());
+            paths.add(path);
+            for (String deletedPath : paths) {
+                FileContent content = files.remove(deletedPath);
+                if (content != null) {
+                    events.add(WRITEBACK_NANOS, () -> durableFiles.remove(deletedPath, content));
+                }
+            }
+        }
+
+        @Override
+        public void rename(String source, String target, Runnable callback) {
+            FileContent content = files.remove(source);
+            if (content == null) {
+                throw new UncheckedIOException(new IOException("cannot rename " + source + ": no such file"));
+            }
+            files.put(target, content);
+            Rename rename = new Rename(source, target, content);
+            pendingRenames.add(rename);
+            submit(callback, () -> {
+                pendingRenames.remove(rename);
+                makeDurable(rename);
+            });
+        }
+
+        @Override
+        public long getUsableBytes() {
+            return SimulatedDisk.this.getUsableBytes();
+        }
+
+        /** Operations complete in request order. A crash drops only the callback, a power loss the effect too. */
+        void submit(Runnable callback, Runnable effect) {
+            long latency = random.nextLong(maxSyncNanos / 4, maxSyncNanos + 1);
+            lastCompletionTime = Math.max(lastCompletionTime, events.getTime() + latency);
+            int expectedPowerLossCount = powerLossCount;
+            events.add(lastCompletionTime - events.getTime(), () -> {
+                if (powerLossCount == expectedPowerLossCount) {
+                    effect.run();
+                    scheduler.execute(callback);
+                }
+            });
+        }
+    }
+
+    private final class OpenFile implements Storage.File {
+        private final MountedStorage storage;
+        private final String path;
+        private final FileContent content;
+        private boolean closed;
+
+        OpenFile(MountedStorage storage, String path, FileContent content) {
+            this.storage = storage;
+            this.path = path;
+            this.content = content;
+        }
+
+        @Override
+        public long size() {
+            return content.size();
+        }
+
+        @Override
+        public void append(byte[] bytes, int offset, int length) {
+            // Summing the file sizes is slow, so an unlimited disk skips it.
+            if (capacityBytes < 1L << 40 && length > getUsableBytes()) {
+                throw new UncheckedIOException(new IOException(path + ": No space left on device"));
+            }
+            requireOpen().append(bytes, offset, length);
+        }
+
+        @Override
+        public void read(long position, byte[] target, int offset, int length) {
+            requireOpen().read(position, target, offset, length);
+        }
+
+        @Override
+        public void truncate(long size) {
+            requireOpen().truncate(size);
+        }
+
+        @Override
+        public void sync(Runnable callback) {
+            Runnable syncContent = requireOpen().beginSync();
+            boolean linked = content.equals(files.get(path));
+            storage.submit(callback, () -> {
+                syncContent.run();
+                if (linked) {
+                    durableFiles.put(path, content);
+                }
+            });
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+
+        private FileContent requireOpen() {
+            if (closed) {
+                throw new IllegalStateException("file " + path + " is closed");
+            }
+            return content;
+        }
+    }
+}

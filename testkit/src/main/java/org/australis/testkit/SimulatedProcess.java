@@ -1,0 +1,161 @@
+package org.australis.testkit;
+
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with one disk and one process, and the faults that can affect it. Each run gets a new environment. */
+public final class SimulatedProcess {
+    private final String name;
+    private final String region;
+    private final EventQueue events;
+    private final SimulatedNetwork network;
+    private final SplittableRandom random;
+    private SimulatedDisk disk;
+    private Consumer<Environment> main = environment -> {};
+    private @Nullable Run run;
+    private boolean poweredOn = true;
+    private long wallClockOffset;
+
+    private record Run(Environment environment, SimulatedScheduler scheduler, SimulatedTransport transport) {}
+
+    SimulatedProcess(String name, String region, EventQueue events, SimulatedNetwork network, SplittableRandom random) {
+        this.name = name;
+        this.region = region;
+        this.events = events;
+        this.network = network;
+        this.random = random;
+        disk = new SimulatedDisk(events, random.split());
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public String getRegion() {
+        return region;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns whether the process has started and has not crashed or lost power since. It may be paused. */
+    public boolean isRunning() {
+        return run != null;
+    }
+
+    public boolean isPaused() {
+        return run != null && run.scheduler().isPaused();
+    }
+
+    public Environment getEnvironment() {
+        return requireRun().environment();
+    }
+
+    /** Starts the process and calls {@code main} at once. Each {@link #restart} calls it again. */
+    public void start(Consumer<Environment> main) {
+        this.main = main;
+        restart();
+    }
+
+    /** Starts the process with no main function, and returns its environment. */
+    public Environment start() {
+        start(environment -> {});
+        return getEnvironment();
+    }
+
+    /** Starts the process again on the same disk. A running process crashes first. */
+    public void restart() {
+        crash();
+        poweredOn = true;
+        SimulatedScheduler scheduler = new SimulatedScheduler(name, events, random.split());
+        SimulatedTransport transport = new SimulatedTransport(this, scheduler, network, events);
+        Clock clock = new ProcessClock(random.nextLong(1_000_000 * Timestamps.SECOND));
+        Environment environment = new Environment(clock, scheduler, transport, disk.mount(scheduler), random.split());
+        run = new Run(environment, scheduler, transport);
+        network.retransmitStalledFrames();
+        main.accept(environment);
+    }
+
+    /** Kills the process. Its connections are reset, and its unsynced writes stay in the page cache. */
+    public void crash() {
+        if (run != null) {
+            run.scheduler().stop();
+            run.transport().closeConnections();
+            run = null;
+        }
+    }
+
+    /** Stops the machine. Its connections go silent, and its unsynced writes and renames are kept, lost or torn. */
+    public void powerOff() {
+        if (run != null) {
+            run.scheduler().stop();
+            run = null;
+        }
+        poweredOn = false;
+        disk.losePower();
+    }
+
+    /** Freezes the process, as SIGSTOP does. The kernel still accepts connections and frames. */
+    public void pause() {
+        requireRun().scheduler().pause();
+    }
+
+    public void resume() {
+        if (isPaused()) {
+            requireRun().scheduler().resume();
+        }
+    }
+
+    /** Replaces the disk with an empty one. A running process crashes first. */
+    public void eraseDisk() {
+        crash();
+        disk = new SimulatedDisk(events, random.split());
+    }
+
+    /** Replaces the disk with an earlier {@link SimulatedDisk#copy}. A running process crashes first. */
+    public void restoreDisk(SimulatedDisk backup) {
+        crash();
+        disk = backup.copy();
+    }
+
+    public void stepWallClock(long deltaNanos) {
+        wallClockOffset += deltaNanos;
+    }
+
+    boolean isPoweredOn() {
+        return poweredOn;
+    }
+
+    @Nullable
+    SimulatedTransport findTransport() {
+        return run == null ? null : run.transport();
+    }
+
+    private Run requireRun() {
+        return Objects.requireNonNull(run, () -> "process '" + name + "' is not running");
+    }
+
+    private final class ProcessClock implements Clock {
+        private final long monotonicOrigin;
+
+        ProcessClock(long monotonicOrigin) {
+            this.monotonicOrigin = monotonicOrigin;
+        }
+
+        @Override
+        public long monotonicNanos() {
+            return monotonicOrigin + events.getTime();
+        }
+
+        @Override
+        public long wallNanos() {
+            return SimulatedWorld.WALL_CLOCK_ORIGIN + events.getTime() + wallClockOffset;
+        }
+    }
+}
