@@ -69,6 +69,10 @@ final class Link {
         return peerClock;
     }
 
+    boolean isRelayed() {
+        return connection instanceof Tunnel;
+    }
+
     boolean hasReceivedFrame() {
         return hasReceivedFrame;
     }
@@ -145,7 +149,7 @@ final class Link {
             }
         } catch (AustralisException exception) {
             LOGGER.warn("Closing the connection with {} after a malformed frame: {}", peerName, exception.getMessage());
-            close(exception.getMessage());
+            close("a frame was malformed");
         }
         wakeBlockedSessions();
     }

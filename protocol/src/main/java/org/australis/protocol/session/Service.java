@@ -8,5 +8,7 @@ public enum Service {
     INGEST_REPLICATION,
     RAFT,
     CATALOG_WATCH,
-    REPLICA_RECOVERY
+    REPLICA_RECOVERY,
+    /** Carries a connection to a third node. The session layer uses it itself. */
+    RELAY
 }

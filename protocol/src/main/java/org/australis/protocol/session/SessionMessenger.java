@@ -28,6 +28,8 @@ public final class SessionMessenger implements Messenger {
     private record DialerKey(String nodeName, TrafficClass trafficClass) {}
 
     private final String name;
+    private final ClusterConfig config;
+    private final RelaySelector relaySelector;
     private final Environment environment;
     private final String token;
     private final Consumer<Throwable> failureListener;
@@ -50,11 +52,15 @@ public final class SessionMessenger implements Messenger {
         this.environment = environment;
         this.token = token;
         this.failureListener = failureListener;
+        this.config = config;
+        relaySelector = new RelaySelector(
+                name, region, config, nodeName -> hasRecentFrame(nodeName, false), environment.random());
     }
 
-    /** Starts accepting connections from other processes. */
+    /** Starts accepting connections from other processes, and relaying theirs. */
     public void acceptConnections() {
         environment.transport().listen(this::acceptConnection);
+        listen(Service.RELAY, session -> new TunnelForwarder(environment.transport(), config));
     }
 
     @Override
@@ -74,12 +80,7 @@ public final class SessionMessenger implements Messenger {
 
     @Override
     public boolean isResponsive(String nodeName) {
-        for (Link link : linksByPeer.getOrDefault(nodeName, List.of())) {
-            if (link.hasReceivedFrame() && link.getSilenceNanos() < RESPONSIVE_NANOS) {
-                return true;
-            }
-        }
-        return isLocal(nodeName);
+        return isLocal(nodeName) || hasRecentFrame(nodeName, true);
     }
 
     static int toTicks(long nanos) {
@@ -92,6 +93,10 @@ public final class SessionMessenger implements Messenger {
 
     Scheduler getScheduler() {
         return environment.scheduler();
+    }
+
+    RelaySelector getRelaySelector() {
+        return relaySelector;
     }
 
     boolean isLocal(String nodeName) {
@@ -150,6 +155,17 @@ public final class SessionMessenger implements Messenger {
             getScheduler().execute(this::flushLinks);
         }
         linksToFlush.add(link);
+    }
+
+    private boolean hasRecentFrame(String nodeName, boolean includeRelayed) {
+        for (Link link : linksByPeer.getOrDefault(nodeName, List.of())) {
+            if (link.hasReceivedFrame()
+                    && link.getSilenceNanos() < RESPONSIVE_NANOS
+                    && (includeRelayed || !link.isRelayed())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Transport.Handler acceptConnection(Transport.Connection connection) {

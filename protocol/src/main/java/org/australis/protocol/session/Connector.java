@@ -1,0 +1,165 @@
+package org.australis.protocol.session;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.io.Transport;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Races connection attempts to one node: direct ones and, if those get no answer, tunnels through relays. */
+final class Connector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connector.class);
+
+    /** TCP retransmits a lost SYN only after 1 s, so a fresh attempt finds a healed link sooner. */
+    private static final long ATTEMPT_INTERVAL_NANOS = 240 * Timestamps.MILLISECOND;
+
+    private static final long RELAYED_ATTEMPT_INTERVAL_NANOS = Timestamps.SECOND;
+    private static final long ATTEMPT_TIMEOUT_NANOS = 1500 * Timestamps.MILLISECOND;
+    /** One attempt is kept this long, so that a very slow link still connects. */
+    private static final long OLDEST_ATTEMPT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
+
+    private static final long RELAY_DELAY_NANOS = Timestamps.SECOND;
+    private static final long TUNNEL_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
+    /** A tunnel may connect because the split has just healed. It then loses to the next direct attempt. */
+    private static final long TUNNEL_HOLD_NANOS = 400 * Timestamps.MILLISECOND;
+
+    /** Takes over an established connection. */
+    interface Listener {
+        Link createLink(Transport.Connection connection);
+    }
+
+    private final SessionMessenger messenger;
+    private final String nodeName;
+    private final TrafficClass trafficClass;
+    private final Listener listener;
+    private final List<Attempt> directAttempts = new ArrayList<>();
+    private @Nullable Attempt tunnelAttempt;
+    private @Nullable String lastRelayName;
+    private long nextAttemptTime;
+    private long unansweredSinceTime = Long.MAX_VALUE;
+
+    Connector(SessionMessenger messenger, String nodeName, TrafficClass trafficClass, Listener listener) {
+        this.messenger = messenger;
+        this.nodeName = nodeName;
+        this.trafficClass = trafficClass;
+        this.listener = listener;
+    }
+
+    /** Starts a direct attempt if one is due. {@code relayed} says that a tunnel is in use meanwhile. */
+    void connectDirectly(long now, boolean relayed) {
+        for (int index = directAttempts.size() - 1; index >= 0; index--) {
+            long timeoutNanos = index == 0 ? OLDEST_ATTEMPT_TIMEOUT_NANOS : ATTEMPT_TIMEOUT_NANOS;
+            if (now - directAttempts.get(index).startTime > timeoutNanos) {
+                directAttempts.remove(index).connection.close();
+            }
+        }
+        if (now >= nextAttemptTime) {
+            nextAttemptTime = now + (relayed ? RELAYED_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
+            unansweredSinceTime = Math.min(unansweredSinceTime, now);
+            directAttempts.add(new Attempt(now, null));
+        }
+    }
+
+    /** Advances the search for a tunnel. A refused attempt means that the node is down, so it causes no search. */
+    void connectThroughRelay(long now) {
+        Attempt attempt = tunnelAttempt;
+        if (attempt == null) {
+            if (now - unansweredSinceTime >= RELAY_DELAY_NANOS) {
+                startTunnelAttempt(now);
+            }
+        } else if (now - attempt.connectTime >= TUNNEL_HOLD_NANOS) {
+            LOGGER.info("Reaching {} through {}, because the direct link does not work", nodeName, attempt.relayName);
+            tunnelAttempt = null;
+            attempt.establish();
+        } else if (now - attempt.startTime > TUNNEL_TIMEOUT_NANOS && attempt.connectTime == Long.MAX_VALUE) {
+            abandonTunnelAttempt();
+        }
+    }
+
+    void delayAttempts(long delayNanos) {
+        nextAttemptTime = messenger.getClock().monotonicNanos() + delayNanos;
+    }
+
+    void abandonAttempts() {
+        directAttempts.forEach(attempt -> attempt.connection.close());
+        directAttempts.clear();
+        abandonTunnelAttempt();
+        unansweredSinceTime = Long.MAX_VALUE;
+        lastRelayName = null;
+    }
+
+    private void startTunnelAttempt(long now) {
+        String relayName = messenger.getRelaySelector().findWorkingRelay(nodeName);
+        if (relayName == null || relayName.equals(lastRelayName)) {
+            relayName = messenger.getRelaySelector().pollRelay(nodeName, now);
+        } else {
+            lastRelayName = relayName;
+        }
+        if (relayName != null) {
+            tunnelAttempt = new Attempt(now, relayName);
+        }
+    }
+
+    private void abandonTunnelAttempt() {
+        if (tunnelAttempt != null) {
+            tunnelAttempt.connection.close();
+            tunnelAttempt = null;
+        }
+    }
+
+    /** One connection, from the start of its attempt. */
+    private final class Attempt implements Transport.Handler {
+        private final long startTime;
+        private final @Nullable String relayName;
+        private final Transport.Connection connection;
+        private long connectTime = Long.MAX_VALUE;
+        private @Nullable Link link;
+
+        Attempt(long startTime, @Nullable String relayName) {
+            this.startTime = startTime;
+            this.relayName = relayName;
+            connection = relayName == null
+                    ? messenger.openConnection(nodeName, this)
+                    : new Tunnel(messenger, relayName, nodeName, trafficClass, this);
+        }
+
+        @Override
+        public void onConnect() {
+            connectTime = messenger.getClock().monotonicNanos();
+            if (relayName == null) {
+                directAttempts.remove(this);
+                abandonAttempts();
+                establish();
+            }
+        }
+
+        @Override
+        public void onFrame(byte[] frame) {
+            if (link != null) {
+                link.receiveFrame(frame);
+            }
+        }
+
+        @Override
+        public void onClose(String cause) {
+            if (link != null) {
+                link.close(cause);
+                return;
+            }
+            LOGGER.debug("Cannot connect to {}: {}", nodeName, cause);
+            if (relayName == null) {
+                directAttempts.remove(this);
+                unansweredSinceTime = Long.MAX_VALUE;
+            } else {
+                tunnelAttempt = null;
+            }
+        }
+
+        void establish() {
+            messenger.getRelaySelector().recordSuccess(nodeName, relayName);
+            link = listener.createLink(connection);
+        }
+    }
+}

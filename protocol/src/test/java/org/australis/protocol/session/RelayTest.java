@@ -1,0 +1,80 @@
+package org.australis.protocol.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.MILLISECOND;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import org.australis.protocol.Endpoint;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RelayTest {
+    private final TestNetwork network = new TestNetwork();
+    private final SimulatedWorld world = network.world;
+    private final Endpoint client = network.startNode("a");
+    private final RecordingHandler serverEvents = RecordingHandler.listen(network.startNode("b"));
+    private final RecordingHandler clientEvents = new RecordingHandler();
+    private final Session session = client.messenger().connect("b", Service.FEED, TrafficClass.LIVE, clientEvents);
+
+    @BeforeEach
+    void startRelays() {
+        network.startNode("c");
+        network.startNode("d");
+        world.runFor(SECOND);
+    }
+
+    @Test
+    void partialSplitIsBypassedUntilItHeals() {
+        world.getNetwork().split("a", "b");
+        world.runUntil(() -> clientEvents.openCount == 2, 5 * SECOND);
+        RecordingHandler.sendBytes(session, new byte[3_000_000]);
+        world.runFor(30 * SECOND);
+        assertThat(serverEvents.messages)
+                .singleElement()
+                .extracting(bytes -> bytes.length)
+                .isEqualTo(3_000_000);
+        assertThat(serverEvents.acceptedSessions.getLast().getPeerName()).isEqualTo("a");
+        assertThat(session.getRoundTripNanos()).isBetween(80 * MILLISECOND, 90 * MILLISECOND);
+        assertThat(clientEvents.openCount).isEqualTo(2);
+
+        world.getNetwork().heal();
+        assertThat(world.tryRunUntil(() -> !session.isOpen(), 1200 * MILLISECOND))
+                .isFalse();
+        assertThat(session.getRoundTripNanos()).isBetween(40 * MILLISECOND, 45 * MILLISECOND);
+        world.runFor(10 * SECOND);
+        assertThat(client.messenger().isResponsive("c")).isFalse();
+    }
+
+    @Test
+    void oneWaySplitIsBypassed() {
+        world.getNetwork().splitOneWay(List.of("b"), List.of("a"));
+        world.runUntil(() -> serverEvents.acceptedSessions.size() == 2, 5 * SECOND);
+    }
+
+    @Test
+    void relayThatCannotReachTheTargetIsSkipped() {
+        world.getNetwork().split(List.of("a", "c"), List.of("b"));
+        world.runUntil(() -> serverEvents.acceptedSessions.size() == 2, 9 * SECOND);
+    }
+
+    @Test
+    void crashedRelayIsReplaced() {
+        world.getNetwork().split("a", "b");
+        world.runUntil(() -> serverEvents.acceptedSessions.size() == 2, 5 * SECOND);
+        world.getProcess("c").crash();
+        world.runUntil(() -> serverEvents.acceptedSessions.size() == 3, 8 * SECOND);
+        assertThat(network.failures).isEmpty();
+    }
+
+    @Test
+    void searchAddsFewAttemptsWhileTheTargetIsCutOff() {
+        world.getNetwork().isolate("b");
+        world.runFor(60 * SECOND);
+        long connectCount = world.getNetwork().getConnectCount();
+        world.runFor(100 * SECOND);
+        long directAttemptCount = 400;
+        assertThat(world.getNetwork().getConnectCount() - connectCount).isLessThan(directAttemptCount * 11 / 10);
+    }
+}
