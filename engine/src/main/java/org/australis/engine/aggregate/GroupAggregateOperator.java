@@ -1,43 +1,77 @@
 package org.australis.engine.aggregate;
 
-import org.australis.core.batch.Batch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import org.australis.engine.operator.Operator;
-import org.australis.engine.plan.PlanNode;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-/** Executes {@link PlanNode.GroupAggregate}. */
-@SuppressWarnings("DoNotCallSuggester")
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.TimeColumn;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.TimeBuckets;
+
+/** Executes {@link PlanNode.GroupAggregate}, with one table for each value of the time column. */
 public final class GroupAggregateOperator implements Operator {
-    public GroupAggregateOperator(PlanNode.GroupAggregate node, long queryStart) {}
+    private final TimeColumn time;
+    private final Aggregation aggregation;
+    private final TimeBuckets<AggregationTable> tables;
+    private long errorCount;
+
+    public GroupAggregateOperator(PlanNode.GroupAggregate node, long queryStart) {
+        this(node.time(), Aggregation.create(node.input().schema(), node.keys(), node.calls(), false));
+    }
+
+    private GroupAggregateOperator(TimeColumn time, Aggregation aggregation) {
+        this.time = time;
+        this.aggregation = aggregation;
+        tables = new TimeBuckets<>(time.index(), 1, () -> new AggregationTable(aggregation, 0));
+    }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        tables.addRows(batch);
     }
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        List<Batch> results = new ArrayList<>();
+        tables.removeBefore(Timestamps.subtract(boundary, time.maxOffset()), (value, table) -> {
+            results.add(table.buildResults(value + time.maxOffset()));
+            errorCount += table.getErrorCount();
+        });
+        BatchChunks.emitChunks(Batch.concatenate(results), output);
     }
 
     @Override
     public Operator fork() {
-        throw new UnsupportedOperationException();
+        GroupAggregateOperator copy = new GroupAggregateOperator(time, aggregation);
+        copy.tables.copyFrom(tables);
+        copy.errorCount = errorCount;
+        return copy;
     }
 
     @Override
     public void writeState(WireWriter writer) {
-        throw new UnsupportedOperationException();
+        writer.writeVarLong(errorCount);
+        tables.writeState(writer);
     }
 
     @Override
     public void readState(WireReader reader) {
-        throw new UnsupportedOperationException();
+        errorCount = reader.readVarLong();
+        tables.readState(reader);
     }
 
     @Override
     public long estimateStateBytes() {
-        throw new UnsupportedOperationException();
+        return tables.estimateBytes();
+    }
+
+    @Override
+    public long getErrorCount() {
+        return errorCount;
     }
 }

@@ -1,43 +1,96 @@
 package org.australis.engine.aggregate;
 
-import org.australis.core.batch.Batch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
-import org.australis.engine.operator.Operator;
-import org.australis.engine.plan.PlanNode;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-/** Executes {@link PlanNode.Over}. */
-@SuppressWarnings("DoNotCallSuggester")
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.PendingRows;
+import org.jspecify.annotations.Nullable;
+
+/** Executes {@link PlanNode.Over} in amortized constant time per row, whatever the length of the range. */
 public final class OverOperator implements Operator {
-    public OverOperator(PlanNode.Over node, long queryStart) {}
+    private final PlanNode.Over node;
+    private final PendingRows pendingRows;
+    /** Null until the first advance, so that a fork only shares {@link #history}. */
+    private @Nullable SlidingFrame frame;
+    /** The emitted rows from which the frame is built while it is null. */
+    private Batch history = Batch.EMPTY;
+
+    private long errorCount;
+
+    public OverOperator(PlanNode.Over node, long queryStart) {
+        this.node = node;
+        pendingRows = new PendingRows(node.time().index());
+    }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        pendingRows.addRows(batch);
     }
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        SlidingFrame current = frame != null ? frame : new SlidingFrame(node, history);
+        history = Batch.EMPTY;
+        long timeLimit = Timestamps.subtract(boundary, node.time().maxOffset());
+        Batch batch = pendingRows.removeBefore(timeLimit);
+        if (!batch.isEmpty()) {
+            List<Column> columns = new ArrayList<>(Arrays.asList(batch.columns()));
+            columns.addAll(current.aggregateRows(batch));
+            errorCount += current.getErrorCount();
+            long[] resultTimes = new long[batch.rowCount()];
+            Arrays.setAll(resultTimes, row -> batch.times()[row] + node.time().maxOffset());
+            BatchChunks.emitChunks(new Batch(batch.rowCount(), resultTimes, columns.toArray(Column[]::new)), output);
+        }
+        current.expireRowsBefore(Timestamps.subtract(timeLimit, node.preceding()));
+        boolean isMostlyExpired =
+                current.getExpiredRowCount() > current.getRows().rowCount() / 2;
+        frame = isMostlyExpired ? new SlidingFrame(node, copyUnexpiredRows(current)) : current;
     }
 
     @Override
     public Operator fork() {
-        throw new UnsupportedOperationException();
+        OverOperator copy = new OverOperator(node, Timestamps.BEGINNING);
+        copy.pendingRows.copyFrom(pendingRows);
+        copy.history = frame != null ? frame.getRows() : history;
+        copy.errorCount = errorCount;
+        return copy;
     }
 
     @Override
     public void writeState(WireWriter writer) {
-        throw new UnsupportedOperationException();
+        writer.writeVarLong(errorCount);
+        pendingRows.writeState(writer);
+        BatchChunks.writeBatch(writer, frame != null ? copyUnexpiredRows(frame) : history);
     }
 
     @Override
     public void readState(WireReader reader) {
-        throw new UnsupportedOperationException();
+        errorCount = reader.readVarLong();
+        pendingRows.readState(reader);
+        history = BatchChunks.readBatch(reader);
     }
 
     @Override
     public long estimateStateBytes() {
-        throw new UnsupportedOperationException();
+        return pendingRows.estimateBytes() + (frame != null ? frame.estimateBytes() : history.estimateBytes());
+    }
+
+    @Override
+    public long getErrorCount() {
+        return errorCount;
+    }
+
+    private static Batch copyUnexpiredRows(SlidingFrame source) {
+        return BatchChunks.copyRange(
+                source.getRows(), source.getExpiredRowCount(), source.getRows().rowCount());
     }
 }

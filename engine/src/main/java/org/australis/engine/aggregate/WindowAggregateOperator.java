@@ -1,43 +1,147 @@
 package org.australis.engine.aggregate;
 
-import org.australis.core.batch.Batch;
+import java.math.BigInteger;
 import java.util.function.Consumer;
-import org.australis.engine.operator.Operator;
-import org.australis.engine.plan.PlanNode;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-/** Executes {@link PlanNode.WindowAggregate}. */
-@SuppressWarnings("DoNotCallSuggester")
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.TimeBuckets;
+
+/**
+ * Executes {@link PlanNode.WindowAggregate}. Each row is added to one pane. A complete pane is emitted as it is for a
+ * tumbling window or the PARTIAL phase, and is sealed into a {@link PaneTree} for a hopping window.
+ */
 public final class WindowAggregateOperator implements Operator {
-    public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) {}
+    private final PlanNode.WindowAggregate node;
+    private final Aggregation aggregation;
+    private final long paneWidth;
+    private final TimeBuckets<AggregationTable> openPanes;
+    private final PaneTree sealedPanes;
+    /** No window that starts before this time remains to be emitted. */
+    private long minWindowStart;
+    /** The group count of the last complete pane, which sizes the next one. */
+    private int expectedGroupCount;
+
+    private long errorCount;
+
+    public WindowAggregateOperator(PlanNode.WindowAggregate node, long queryStart) {
+        this(
+                node,
+                Aggregation.create(node.input().schema(), node.keys(), node.calls(), node.phase() == Phase.FINAL),
+                queryStart);
+    }
+
+    private WindowAggregateOperator(PlanNode.WindowAggregate node, Aggregation aggregation, long minWindowStart) {
+        this.node = node;
+        this.aggregation = aggregation;
+        this.minWindowStart = minWindowStart;
+        paneWidth = BigInteger.valueOf(node.slide())
+                .gcd(BigInteger.valueOf(node.size()))
+                .longValue();
+        openPanes = new TimeBuckets<>(node.timeColumn(), paneWidth, this::createPane);
+        sealedPanes = new PaneTree(aggregation, paneWidth, node.size());
+    }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        openPanes.addRows(batch);
     }
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        long endLimit = Timestamps.subtract(boundary, node.delay());
+        openPanes.removeBefore(
+                Timestamps.subtract(endLimit, paneWidth), (start, pane) -> completePane(start, pane, output));
+        emitHoppingWindows(Timestamps.subtract(endLimit, node.size()), output);
     }
 
     @Override
     public Operator fork() {
-        throw new UnsupportedOperationException();
+        WindowAggregateOperator copy = new WindowAggregateOperator(node, aggregation, minWindowStart);
+        copy.openPanes.copyFrom(openPanes);
+        copy.sealedPanes.copyFrom(sealedPanes);
+        copy.errorCount = errorCount;
+        return copy;
     }
 
     @Override
     public void writeState(WireWriter writer) {
-        throw new UnsupportedOperationException();
+        writer.writeLong(minWindowStart);
+        writer.writeVarLong(errorCount);
+        openPanes.writeState(writer);
+        sealedPanes.writeState(writer);
     }
 
     @Override
     public void readState(WireReader reader) {
-        throw new UnsupportedOperationException();
+        minWindowStart = reader.readLong();
+        errorCount = reader.readVarLong();
+        openPanes.readState(reader);
+        sealedPanes.readState(reader);
     }
 
     @Override
     public long estimateStateBytes() {
-        throw new UnsupportedOperationException();
+        return openPanes.estimateBytes() + sealedPanes.estimateBytes();
+    }
+
+    @Override
+    public long getErrorCount() {
+        return errorCount;
+    }
+
+    /** Only one pane gets the expected size, so that a backlog of many small panes does not multiply it. */
+    private AggregationTable createPane() {
+        AggregationTable pane = new AggregationTable(aggregation, expectedGroupCount);
+        expectedGroupCount = 0;
+        return pane;
+    }
+
+    private void completePane(long start, AggregationTable pane, Consumer<Batch> output) {
+        expectedGroupCount = pane.getGroupCount();
+        if (node.phase() == Phase.PARTIAL) {
+            BatchChunks.emitChunks(pane.buildStates(start, start + paneWidth + node.delay()), output);
+        } else if (node.slide() != node.size()) {
+            sealedPanes.addPane(start, pane);
+        } else if (start >= minWindowStart) {
+            emitWindow(start, pane, output);
+        }
+    }
+
+    /** Emits the non-empty windows that start before {@code startLimit}. It skips from one pane to the next. */
+    private void emitHoppingWindows(long startLimit, Consumer<Batch> output) {
+        int groupCount = 0;
+        while (true) {
+            sealedPanes.removeBefore(minWindowStart);
+            long pane = sealedPanes.findPaneStart(minWindowStart);
+            if (pane == Timestamps.END) {
+                return;
+            }
+            long earliestStart = Math.max(minWindowStart, pane + paneWidth - node.size());
+            long start = Math.ceilDiv(earliestStart, node.slide()) * node.slide();
+            if (start > pane) {
+                // The pane is in no window: it precedes the query's first one, or the slide exceeds the size.
+                minWindowStart = start;
+            } else if (start < startLimit) {
+                AggregationTable window = new AggregationTable(aggregation, groupCount);
+                sealedPanes.mergeSpan(start, start + node.size(), window);
+                emitWindow(start, window, output);
+                groupCount = window.getGroupCount();
+                minWindowStart = start + node.slide();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void emitWindow(long start, AggregationTable window, Consumer<Batch> output) {
+        long end = start + node.size();
+        BatchChunks.emitChunks(window.buildResults(end + node.delay(), start, end), output);
+        errorCount += window.getErrorCount();
     }
 }

@@ -1,16 +1,95 @@
 package org.australis.engine.plan;
 
 import java.util.List;
+import java.util.Locale;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
+import org.australis.core.schema.PhysicalType;
 
-/** The columns in which a PARTIAL aggregation passes its state to the FINAL one. */
+/**
+ * The columns in which a PARTIAL aggregation passes its state to the FINAL one. Calls on the same argument share
+ * states, so both phases must be given the same calls. The columns for rare cases are constant otherwise, and a
+ * constant integer column or a column of empty byte strings takes no space per row in encoded form.
+ */
 public final class PartialAggregateLayout {
+    /** The number of rows of a group. Every count, sum and average that is not DISTINCT shares it. */
+    public static final State ROW_COUNT = new State(StateKind.ROW_COUNT, -1, PhysicalType.LONG);
+
     private PartialAggregateLayout() {}
 
+    /** What a state holds for each group. */
+    public enum StateKind {
+        ROW_COUNT,
+        NULL_COUNT,
+        SUM,
+        MIN,
+        MAX,
+        DISTINCT_VALUES
+    }
+
+    /** One state over the input column {@code argument}, which has the type {@code argumentType}. */
+    public record State(StateKind kind, int argument, PhysicalType argumentType) {
+        public static State of(StateKind kind, AggregateCall call) {
+            return new State(kind, call.argument(), call.argumentType().physicalType());
+        }
+
+        public List<Field> listFields() {
+            String name = kind.name().toLowerCase(Locale.ROOT) + (argument < 0 ? "" : "_" + argument);
+            return switch (kind) {
+                case ROW_COUNT, NULL_COUNT -> List.of(new Field(name, DataType.BIGINT));
+                case SUM ->
+                    argumentType == PhysicalType.DOUBLE
+                            ? List.of(
+                                    new Field(name, DataType.DOUBLE),
+                                    new Field(name + "_low_bits", DataType.BIGINT),
+                                    new Field(name + "_overflow", DataType.BINARY))
+                            : List.of(new Field(name, DataType.BIGINT), new Field(name + "_carry", DataType.BIGINT));
+                case MIN, MAX -> List.of(new Field(name, getStorageType().withNullable(true)));
+                case DISTINCT_VALUES -> List.of(new Field(name, DataType.BINARY));
+            };
+        }
+
+        private DataType getStorageType() {
+            return switch (argumentType) {
+                case INT -> DataType.INT;
+                case LONG -> DataType.BIGINT;
+                case DOUBLE -> DataType.DOUBLE;
+                case BYTES -> DataType.BINARY;
+            };
+        }
+    }
+
     public static List<Field> listStateFields(List<AggregateCall> calls) {
-        return calls.stream()
-                .map(call -> new Field(call.result().name(), DataType.BINARY))
+        return listStates(calls).stream()
+                .flatMap(state -> state.listFields().stream())
                 .toList();
+    }
+
+    /** Lists the states that {@code calls} need, each once, in column order. */
+    public static List<State> listStates(List<AggregateCall> calls) {
+        return calls.stream()
+                .flatMap(call -> listCallStates(call).stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Lists the states from which one call's result is computed. */
+    public static List<State> listCallStates(AggregateCall call) {
+        State distinctValues = State.of(StateKind.DISTINCT_VALUES, call);
+        State nullCount = State.of(StateKind.NULL_COUNT, call);
+        return switch (call.kind()) {
+            case MIN -> List.of(State.of(StateKind.MIN, call));
+            case MAX -> List.of(State.of(StateKind.MAX, call));
+            case COUNT -> {
+                if (call.argument() < 0) {
+                    yield List.of(ROW_COUNT);
+                }
+                yield call.distinct() ? List.of(distinctValues) : List.of(ROW_COUNT, nullCount);
+            }
+            case SUM, AVG ->
+                call.distinct()
+                        ? List.of(distinctValues)
+                        : List.of(ROW_COUNT, nullCount, State.of(StateKind.SUM, call));
+        };
     }
 }

@@ -1,43 +1,69 @@
 package org.australis.engine.rank;
 
-import org.australis.core.batch.Batch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import org.australis.engine.operator.Operator;
-import org.australis.engine.plan.PlanNode;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-/** Executes {@link PlanNode.TopN}. */
-@SuppressWarnings("DoNotCallSuggester")
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.KeyTable;
+import org.australis.engine.state.TimeBuckets;
+
+/** Executes {@link PlanNode.TopN}, with one table for each value of the time column. */
 public final class TopNOperator implements Operator {
-    public TopNOperator(PlanNode.TopN node, long queryStart) {}
+    private final PlanNode.TopN node;
+    private final TimeBuckets<TopNTable> tables;
+
+    public TopNOperator(PlanNode.TopN node, long queryStart) {
+        this.node = node;
+        RankOrder order = new RankOrder(node.order());
+        List<PhysicalType> keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
+        Schema schema = node.input().schema();
+        tables = new TimeBuckets<>(node.time().index(), 1, () -> new TopNTable(node, schema, order, keyTypes));
+    }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        if (node.limit() > 0) {
+            tables.addRows(batch);
+        }
     }
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        throw new UnsupportedOperationException();
+        long maxOffset = node.time().maxOffset();
+        List<Batch> results = new ArrayList<>();
+        tables.removeBefore(
+                Timestamps.subtract(boundary, maxOffset),
+                (time, table) -> results.add(table.buildResults(time + maxOffset)));
+        BatchChunks.emitChunks(Batch.concatenate(results), output);
     }
 
     @Override
     public Operator fork() {
-        throw new UnsupportedOperationException();
+        TopNOperator copy = new TopNOperator(node, Timestamps.BEGINNING);
+        copy.tables.copyFrom(tables);
+        return copy;
     }
 
     @Override
     public void writeState(WireWriter writer) {
-        throw new UnsupportedOperationException();
+        tables.writeState(writer);
     }
 
     @Override
     public void readState(WireReader reader) {
-        throw new UnsupportedOperationException();
+        tables.readState(reader);
     }
 
     @Override
     public long estimateStateBytes() {
-        throw new UnsupportedOperationException();
+        return tables.estimateBytes();
     }
 }

@@ -1,0 +1,43 @@
+package org.australis.engine.aggregate;
+
+import java.util.List;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.PhysicalType;
+import org.australis.engine.plan.PartialAggregateLayout;
+
+/**
+ * One {@link PartialAggregateLayout.State} for all groups of a table, in arrays indexed by group id. In each method,
+ * row {@code i} of the input belongs to group {@code groups[i]}.
+ */
+interface Accumulator {
+    /** Makes room for the group ids below {@code capacity}, which is at least the previous capacity. */
+    void resize(int capacity);
+
+    /** Adds input rows. */
+    void addValues(int[] groups, Batch batch, int argument);
+
+    /** Merges exported states, whose columns start at {@code firstColumn}. */
+    void mergeStates(int[] groups, Batch states, int firstColumn);
+
+    /** Returns the state columns of the layout. They share no mutable array with this accumulator. */
+    List<Column> exportStates(int groupCount);
+
+    long estimateBytes();
+
+    static Accumulator create(PartialAggregateLayout.State state) {
+        PhysicalType type = state.argumentType();
+        return switch (state.kind()) {
+            case ROW_COUNT -> new CountAccumulator(false);
+            case NULL_COUNT -> new CountAccumulator(true);
+            case SUM -> SumAccumulator.create(type);
+            case MIN, MAX -> {
+                boolean isMaximum = state.kind() == PartialAggregateLayout.StateKind.MAX;
+                yield type == PhysicalType.BYTES
+                        ? new BytesExtremumAccumulator(isMaximum)
+                        : new NumericExtremumAccumulator(type, isMaximum);
+            }
+            case DISTINCT_VALUES -> new DistinctAccumulator(type);
+        };
+    }
+}

@@ -1,0 +1,44 @@
+package org.australis.engine.aggregate;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.schema.Schema;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.PartialAggregateLayout;
+import org.australis.engine.plan.PartialAggregateLayout.State;
+import org.australis.engine.state.KeyTable;
+
+/**
+ * What all tables of one operator have in common, computed once so that a new table is cheap.
+ *
+ * @param stateKeys the key columns of a state batch
+ * @param firstStateColumns the first column of each state in a state batch
+ * @param inputIsPartial whether the operator's input is state batches
+ */
+record Aggregation(
+        List<Integer> keys,
+        List<PhysicalType> keyTypes,
+        List<AggregateCall> calls,
+        List<State> states,
+        List<Integer> stateKeys,
+        int[] firstStateColumns,
+        boolean inputIsPartial) {
+
+    static Aggregation create(Schema input, List<Integer> keys, List<AggregateCall> calls, boolean inputIsPartial) {
+        List<State> states = PartialAggregateLayout.listStates(calls);
+        int[] firstStateColumns = new int[states.size()];
+        int columnCount = 1 + keys.size();
+        for (int index = 0; index < states.size(); index++) {
+            firstStateColumns[index] = columnCount;
+            columnCount += states.get(index).listFields().size();
+        }
+        if (inputIsPartial && input.size() != columnCount) {
+            throw new IllegalArgumentException(
+                    "a FINAL aggregation of " + calls + " needs " + columnCount + " input columns, but has " + input);
+        }
+        List<Integer> stateKeys = IntStream.rangeClosed(1, keys.size()).boxed().toList();
+        return new Aggregation(
+                keys, KeyTable.listTypes(input, keys), calls, states, stateKeys, firstStateColumns, inputIsPartial);
+    }
+}

@@ -1,0 +1,174 @@
+package org.australis.engine.aggregate;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.PartialAggregateLayout;
+import org.australis.engine.plan.PartialAggregateLayout.State;
+import org.australis.engine.plan.PartialAggregateLayout.StateKind;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.BucketState;
+import org.australis.engine.state.KeyTable;
+
+/**
+ * The groups of one pane or window, and their accumulators. Its state batch (pane start, keys, state columns) is the
+ * one format for PARTIAL output, sealed panes, forks and checkpoints.
+ */
+final class AggregationTable implements BucketState {
+    private final Aggregation aggregation;
+    private final KeyTable groups;
+    private final Accumulator[] accumulators;
+    private int capacity;
+    private long errorCount;
+
+    AggregationTable(Aggregation aggregation, int expectedGroupCount) {
+        this.aggregation = aggregation;
+        groups = new KeyTable(aggregation.keyTypes(), expectedGroupCount);
+        accumulators = new Accumulator[aggregation.states().size()];
+        Arrays.setAll(
+                accumulators, index -> Accumulator.create(aggregation.states().get(index)));
+    }
+
+    int getGroupCount() {
+        return groups.size();
+    }
+
+    /** Returns the number of results that overflowed their type in {@link #buildResults}. */
+    long getErrorCount() {
+        return errorCount;
+    }
+
+    @Override
+    public void addRows(Batch batch) {
+        if (aggregation.inputIsPartial()) {
+            importState(batch);
+            return;
+        }
+        int[] ids = assignGroups(batch, aggregation.keys());
+        for (int index = 0; index < accumulators.length; index++) {
+            accumulators[index].addValues(
+                    ids, batch, aggregation.states().get(index).argument());
+        }
+    }
+
+    @Override
+    public void importState(Batch state) {
+        int[] ids = assignGroups(state, aggregation.stateKeys());
+        for (int index = 0; index < accumulators.length; index++) {
+            accumulators[index].mergeStates(ids, state, aggregation.firstStateColumns()[index]);
+        }
+    }
+
+    @Override
+    public Batch exportState() {
+        return buildStates(0, 0);
+    }
+
+    Batch buildStates(long paneStart, long resultTime) {
+        List<Column> columns = buildKeyColumns(paneStart);
+        for (Accumulator accumulator : accumulators) {
+            columns.addAll(accumulator.exportStates(groups.size()));
+        }
+        return buildBatch(resultTime, columns);
+    }
+
+    /** Returns one row per group: a constant column for each of {@code windowBounds}, the keys and the results. */
+    Batch buildResults(long resultTime, long... windowBounds) {
+        List<Column> columns = buildKeyColumns(windowBounds);
+        for (AggregateCall call : aggregation.calls()) {
+            columns.add(buildResultColumn(call));
+        }
+        return buildBatch(resultTime, columns);
+    }
+
+    @Override
+    public long estimateBytes() {
+        long total = groups.estimateBytes();
+        for (Accumulator accumulator : accumulators) {
+            total += accumulator.estimateBytes();
+        }
+        return total;
+    }
+
+    private int[] assignGroups(Batch batch, List<Integer> keys) {
+        int[] ids = groups.assignIds(batch, keys);
+        if (groups.capacity() > capacity) {
+            capacity = groups.capacity();
+            for (Accumulator accumulator : accumulators) {
+                accumulator.resize(capacity);
+            }
+        }
+        return ids;
+    }
+
+    private List<Column> buildKeyColumns(long... leadingTimes) {
+        List<Column> columns = new ArrayList<>();
+        for (long time : leadingTimes) {
+            columns.add(new Column.Longs(BatchChunks.repeatTime(time, groups.size()), null));
+        }
+        for (int index = 0; index < aggregation.keys().size(); index++) {
+            columns.add(groups.buildColumn(index));
+        }
+        return columns;
+    }
+
+    private Batch buildBatch(long resultTime, List<Column> columns) {
+        return new Batch(
+                groups.size(), BatchChunks.repeatTime(resultTime, groups.size()), columns.toArray(Column[]::new));
+    }
+
+    private Column buildResultColumn(AggregateCall call) {
+        State firstState = PartialAggregateLayout.listCallStates(call).getFirst();
+        return switch (getAccumulator(firstState)) {
+            case CountAccumulator rowCounts -> buildTotalColumn(call, rowCounts);
+            case DistinctAccumulator distinctValues -> buildDistinctColumn(call, distinctValues);
+            case Accumulator extrema -> extrema.exportStates(groups.size()).getFirst();
+        };
+    }
+
+    private Column buildTotalColumn(AggregateCall call, CountAccumulator rowCounts) {
+        long[] valueCounts = new long[groups.size()];
+        Arrays.setAll(valueCounts, rowCounts::getCount);
+        if (call.argument() >= 0) {
+            CountAccumulator nullCounts = (CountAccumulator) getAccumulator(State.of(StateKind.NULL_COUNT, call));
+            Arrays.setAll(valueCounts, group -> valueCounts[group] - nullCounts.getCount(group));
+        }
+        return call.kind() == AggregateCall.Kind.COUNT
+                ? new Column.Longs(valueCounts, null)
+                : buildSumColumn(call, (SumAccumulator) getAccumulator(State.of(StateKind.SUM, call)), valueCounts);
+    }
+
+    private Column buildDistinctColumn(AggregateCall call, DistinctAccumulator distinctValues) {
+        int[] pairGroups = distinctValues.listGroups();
+        Column values = distinctValues.listValues();
+        long[] valueCounts = new long[groups.size()];
+        for (int pair = 0; pair < pairGroups.length; pair++) {
+            valueCounts[pairGroups[pair]] += values.isNull(pair) ? 0 : 1;
+        }
+        if (call.kind() == AggregateCall.Kind.COUNT) {
+            return new Column.Longs(valueCounts, null);
+        }
+        SumAccumulator sums = SumAccumulator.create(values.physicalType());
+        sums.resize(groups.size());
+        for (int pair = 0; pair < pairGroups.length; pair++) {
+            sums.updateSum(pairGroups[pair], values, pair, 1);
+        }
+        return buildSumColumn(call, sums, valueCounts);
+    }
+
+    private Column buildSumColumn(AggregateCall call, SumAccumulator sums, long[] valueCounts) {
+        ColumnBuilder result = new ColumnBuilder(call.result().type().physicalType(), valueCounts.length);
+        for (int group = 0; group < valueCounts.length; group++) {
+            errorCount += sums.appendResult(call, group, valueCounts[group], result);
+        }
+        return result.build();
+    }
+
+    private Accumulator getAccumulator(State state) {
+        return accumulators[aggregation.states().indexOf(state)];
+    }
+}

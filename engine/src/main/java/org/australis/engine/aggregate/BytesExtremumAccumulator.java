@@ -1,0 +1,69 @@
+package org.australis.engine.aggregate;
+
+import java.util.Arrays;
+import java.util.List;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.schema.PhysicalType;
+import org.jspecify.annotations.Nullable;
+
+/** MIN or MAX of byte strings, compared as unsigned bytes. For UTF-8 text, that is code point order. */
+final class BytesExtremumAccumulator implements Accumulator {
+    private static final int BYTES_PER_GROUP = 24;
+
+    private final int direction;
+    private byte[] @Nullable [] extrema = {};
+    private long valueBytes;
+
+    BytesExtremumAccumulator(boolean isMaximum) {
+        direction = isMaximum ? 1 : -1;
+    }
+
+    @Override
+    public void resize(int capacity) {
+        extrema = Arrays.copyOf(extrema, capacity);
+    }
+
+    @Override
+    public void addValues(int[] groups, Batch batch, int argument) {
+        Column.Bytes values = (Column.Bytes) batch.getColumn(argument);
+        for (int row = 0; row < groups.length; row++) {
+            if (values.isNull(row)) {
+                continue;
+            }
+            byte[] current = extrema[groups[row]];
+            int from = values.offsets()[row];
+            int to = values.offsets()[row + 1];
+            if (current == null
+                    || direction * Arrays.compareUnsigned(values.data(), from, to, current, 0, current.length) > 0) {
+                extrema[groups[row]] = Arrays.copyOfRange(values.data(), from, to);
+                valueBytes += to - from - (current == null ? 0 : current.length);
+            }
+        }
+    }
+
+    @Override
+    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+        addValues(groups, states, firstColumn);
+    }
+
+    @Override
+    public List<Column> exportStates(int groupCount) {
+        ColumnBuilder builder = new ColumnBuilder(PhysicalType.BYTES, groupCount);
+        for (int group = 0; group < groupCount; group++) {
+            byte[] value = extrema[group];
+            if (value == null) {
+                builder.appendNull();
+            } else {
+                builder.appendBytes(value, 0, value.length);
+            }
+        }
+        return List.of(builder.build());
+    }
+
+    @Override
+    public long estimateBytes() {
+        return valueBytes + (long) BYTES_PER_GROUP * extrema.length;
+    }
+}

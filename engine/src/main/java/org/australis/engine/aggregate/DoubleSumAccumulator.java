@@ -1,0 +1,192 @@
+package org.australis.engine.aggregate;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.engine.plan.AggregateCall;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exact sums of doubles. A group's sum is {@code high + low + overflow} without any rounding. The two doubles hold
+ * about 100 bits, and a group has an overflow only for terms outside them and for non-finite values. Results are
+ * rounded once, so they do not depend on the order of the terms. A sum of zero is 0.0, never -0.0.
+ */
+final class DoubleSumAccumulator implements SumAccumulator {
+    /** The exported low part is an integer multiple of {@code ulp(high) / LOW_BITS_SCALE}. */
+    private static final double LOW_BITS_SCALE = 0x1p63;
+    /** Above this magnitude, an underflow in the correction of a quotient cannot change its rounding. */
+    private static final double MIN_FAST_DIVIDEND = 1e-200;
+    /** Exceeds the relative error of the two operations that compute the correction of a quotient. */
+    private static final double CORRECTION_TOLERANCE = 0x1p-48;
+
+    private static final int OVERFLOW_BYTES = 256;
+
+    /** The high part of a group is at {@code 2 * group}, and the low part follows it. */
+    private double[] parts = {};
+
+    private @Nullable Int2ObjectMap<WideSum> overflows;
+
+    @Override
+    public void resize(int capacity) {
+        parts = Arrays.copyOf(parts, 2 * capacity);
+    }
+
+    @Override
+    public void addValues(int[] groups, Batch batch, int argument) {
+        double[] values = batch.getDoubles(argument);
+        for (int row = 0; row < groups.length; row++) {
+            addTerm(groups[row], values[row]);
+        }
+    }
+
+    @Override
+    public void updateSum(int group, Column values, int row, int sign) {
+        double value = ((Column.Doubles) values).values()[row];
+        if (Double.isFinite(value)) {
+            addTerm(group, sign * value);
+        } else {
+            addOverflow(group, WideSum.ZERO.addTerm(value, sign));
+        }
+    }
+
+    @Override
+    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+        double[] highs = states.getDoubles(firstColumn);
+        long[] lowBits = states.getLongs(firstColumn + 1);
+        for (int row = 0; row < groups.length; row++) {
+            addTerm(groups[row], highs[row]);
+            if (lowBits[row] != 0) {
+                addTerm(groups[row], decodeLow(highs[row], lowBits[row]));
+            }
+        }
+        Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
+        if (encoded.offsets()[groups.length] > 0) {
+            WireReader reader = new WireReader(encoded.data());
+            for (int row = 0; row < groups.length; row++) {
+                if (encoded.getLength(row) > 0) {
+                    addOverflow(groups[row], WideSum.read(reader));
+                }
+            }
+        }
+    }
+
+    @Override
+    public List<Column> exportStates(int groupCount) {
+        double[] highs = new double[groupCount];
+        long[] lowBits = new long[groupCount];
+        int[] offsets = new int[groupCount + 1];
+        WireWriter writer = new WireWriter(0);
+        for (int group = 0; group < groupCount; group++) {
+            WideSum overflow = findOverflow(group);
+            double high = parts[2 * group] + parts[2 * group + 1];
+            double low = computeSumError(parts[2 * group], parts[2 * group + 1], high);
+            long bits = low == 0 ? 0 : encodeLow(high, low);
+            if (low == 0 || decodeLow(high, bits) == low) {
+                highs[group] = high;
+                lowBits[group] = bits;
+            } else {
+                overflow = computeWideSum(group);
+            }
+            if (overflow != null) {
+                overflow.write(writer);
+            }
+            offsets[group + 1] = writer.size();
+        }
+        return List.of(
+                new Column.Doubles(highs, null),
+                new Column.Longs(lowBits, null),
+                new Column.Bytes(offsets, writer.toByteArray(), null));
+    }
+
+    @Override
+    public boolean appendValue(AggregateCall call, int group, long valueCount, ColumnBuilder result) {
+        long divisor = call.kind() == AggregateCall.Kind.AVG ? valueCount : 1;
+        double value =
+                findOverflow(group) == null ? dividePair(parts[2 * group], parts[2 * group + 1], divisor) : Double.NaN;
+        result.appendDouble(
+                Double.isNaN(value) ? computeWideSum(group).divideAndRound(BigInteger.valueOf(divisor)) : value);
+        return true;
+    }
+
+    @Override
+    public long estimateBytes() {
+        return (long) Double.BYTES * parts.length + (overflows == null ? 0 : (long) OVERFLOW_BYTES * overflows.size());
+    }
+
+    private void addTerm(int group, double value) {
+        double high = parts[2 * group];
+        double low = parts[2 * group + 1];
+        double newHigh = high + value;
+        double error = computeSumError(high, value, newHigh);
+        double newLow = low + error;
+        double residual = computeSumError(low, error, newLow);
+        if (residual != 0) {
+            // A NaN residual means that the value is not finite, or that an intermediate result is not.
+            addOverflow(group, WideSum.ZERO.addTerm(Double.isNaN(residual) ? value : residual, 1));
+            if (Double.isNaN(residual)) {
+                return;
+            }
+        }
+        parts[2 * group] = newHigh;
+        parts[2 * group + 1] = newLow;
+    }
+
+    /** Knuth's TwoSum: returns {@code left + right - sum} exactly, or NaN if anything is not finite. */
+    private static double computeSumError(double left, double right, double sum) {
+        double roundedRight = sum - left;
+        return (left - (sum - roundedRight)) + (right - roundedRight);
+    }
+
+    /** Returns {@code (high + low) / divisor} correctly rounded, or NaN if double arithmetic cannot decide it. */
+    private static double dividePair(double high, double low, long divisor) {
+        double sum = high + low;
+        double error = computeSumError(high, low, sum);
+        double count = (double) divisor;
+        double quotient = sum / count;
+        if (divisor == 1 || error == 0) {
+            return quotient;
+        }
+        double remainder = Math.fma(-quotient, count, sum);
+        double excess = remainder + error;
+        double correction = excess / count;
+        boolean isExact = computeSumError(remainder, error, excess) == 0 && Math.fma(-correction, count, excess) == 0;
+        boolean isDecided = Math.abs(sum) > MIN_FAST_DIVIDEND
+                && quotient + correction * (1 - CORRECTION_TOLERANCE)
+                        == quotient + correction * (1 + CORRECTION_TOLERANCE);
+        return isExact || isDecided ? quotient + correction : Double.NaN;
+    }
+
+    /** The low part usually has a few significant bits. Reversing them yields a small integer, which packs tightly. */
+    private static long encodeLow(double high, double low) {
+        return Long.reverse((long) (low / Math.ulp(high) * LOW_BITS_SCALE));
+    }
+
+    private static double decodeLow(double high, long bits) {
+        return (double) Long.reverse(bits) / LOW_BITS_SCALE * Math.ulp(high);
+    }
+
+    private WideSum computeWideSum(int group) {
+        return Objects.requireNonNullElse(findOverflow(group), WideSum.ZERO)
+                .addTerm(parts[2 * group], 1)
+                .addTerm(parts[2 * group + 1], 1);
+    }
+
+    private @Nullable WideSum findOverflow(int group) {
+        return overflows == null ? null : overflows.get(group);
+    }
+
+    private void addOverflow(int group, WideSum term) {
+        if (overflows == null) {
+            overflows = new Int2ObjectOpenHashMap<>();
+        }
+        overflows.merge(group, term, WideSum::add);
+    }
+}

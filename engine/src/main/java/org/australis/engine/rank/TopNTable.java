@@ -1,0 +1,152 @@
+package org.australis.engine.rank;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.schema.Schema;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.BucketState;
+import org.australis.engine.state.KeyTable;
+
+/**
+ * The best rows of each partition with one value of the time column. A row is rejected if it does not precede its
+ * partition's threshold, the last retained row. Other rows are appended as candidates, and a compaction sorts and
+ * truncates them whenever their number has doubled.
+ */
+final class TopNTable implements BucketState {
+    private static final int MIN_COMPACTION_INTERVAL = 16;
+
+    private final PlanNode.TopN node;
+    private final RankOrder order;
+    private final KeyTable partitions;
+    private BatchBuilder candidates;
+    private IntArrayList candidatePartitions = new IntArrayList();
+    /** The result of the last compaction, sorted by partition and rank. These are the first candidates. */
+    private Batch retained = Batch.EMPTY;
+    /** By partition: the threshold's row in {@link #retained}, or -1 while the partition has fewer rows than the limit. */
+    private int[] thresholdRows = {};
+
+    private long[] thresholdPrefixes = {};
+
+    TopNTable(PlanNode.TopN node, Schema inputSchema, RankOrder order, List<PhysicalType> keyTypes) {
+        this.node = node;
+        this.order = order;
+        partitions = new KeyTable(keyTypes, 0);
+        candidates = new BatchBuilder(inputSchema, 0);
+    }
+
+    @Override
+    public void addRows(Batch batch) {
+        int[] ids = partitions.assignIds(batch, node.keys());
+        resizeThresholds();
+        long[] prefixes = order.computePrefixes(batch);
+        for (int row = findCandidate(ids, prefixes, 0); row < ids.length; row = findCandidate(ids, prefixes, row + 1)) {
+            int thresholdRow = thresholdRows[ids[row]];
+            if (thresholdRow < 0 || order.compareRows(batch, row, retained, thresholdRow) < 0) {
+                candidates.appendRow(batch, row);
+                candidatePartitions.add(ids[row]);
+                if (candidates.rowCount() > 2 * retained.rowCount() + MIN_COMPACTION_INTERVAL) {
+                    compactCandidates();
+                }
+            }
+        }
+    }
+
+    @Override
+    public Batch exportState() {
+        compactCandidates();
+        return retained;
+    }
+
+    @Override
+    public void importState(Batch state) {
+        addRows(state);
+    }
+
+    Batch buildResults(long resultTime) {
+        compactCandidates();
+        int rowCount = retained.rowCount();
+        List<Column> columns = new ArrayList<>(Arrays.asList(retained.columns()));
+        if (node.emitRank()) {
+            long[] ranks = new long[rowCount];
+            for (int row = 0; row < rowCount; row++) {
+                boolean isFirst = row == 0 || candidatePartitions.getInt(row) != candidatePartitions.getInt(row - 1);
+                ranks[row] = isFirst ? 1 : ranks[row - 1] + 1;
+            }
+            columns.add(new Column.Longs(ranks, null));
+        }
+        return new Batch(rowCount, BatchChunks.repeatTime(resultTime, rowCount), columns.toArray(Column[]::new));
+    }
+
+    @Override
+    public long estimateBytes() {
+        return partitions.estimateBytes()
+                + (long) (Integer.BYTES + Long.BYTES) * thresholdRows.length
+                + retained.estimateBytes()
+                + candidates.build().estimateBytes();
+    }
+
+    /** Returns the first row from {@code firstRow} on that its prefix does not reject. */
+    private int findCandidate(int[] ids, long[] prefixes, int firstRow) {
+        int row = firstRow;
+        while (row < ids.length && prefixes[row] > thresholdPrefixes[ids[row]]) {
+            row++;
+        }
+        return row;
+    }
+
+    private void resizeThresholds() {
+        int previousCapacity = thresholdRows.length;
+        int capacity = partitions.capacity();
+        if (capacity > previousCapacity) {
+            thresholdRows = Arrays.copyOf(thresholdRows, capacity);
+            Arrays.fill(thresholdRows, previousCapacity, capacity, -1);
+            thresholdPrefixes = Arrays.copyOf(thresholdPrefixes, capacity);
+            Arrays.fill(thresholdPrefixes, previousCapacity, capacity, Long.MAX_VALUE);
+        }
+    }
+
+    private void compactCandidates() {
+        if (candidates.rowCount() == retained.rowCount()) {
+            return;
+        }
+        Batch batch = candidates.build();
+        int[] ids = candidatePartitions.elements();
+        long[] prefixes = order.computePrefixes(batch);
+        int[] rows = IntStream.range(0, batch.rowCount()).toArray();
+        IntArrays.mergeSort(rows, (left, right) -> {
+            if (ids[left] != ids[right]) {
+                return Integer.compare(ids[left], ids[right]);
+            }
+            return prefixes[left] != prefixes[right]
+                    ? Long.compare(prefixes[left], prefixes[right])
+                    : order.compareRows(batch, left, batch, right);
+        });
+        int[] retainedRows = new int[rows.length];
+        candidatePartitions = new IntArrayList(rows.length);
+        int rank = 0;
+        for (int index = 0; index < rows.length; index++) {
+            int row = rows[index];
+            rank = index > 0 && ids[row] == ids[rows[index - 1]] ? rank + 1 : 1;
+            if (rank == node.limit()) {
+                thresholdRows[ids[row]] = candidatePartitions.size();
+                thresholdPrefixes[ids[row]] = prefixes[row];
+            }
+            if (rank <= node.limit()) {
+                retainedRows[candidatePartitions.size()] = row;
+                candidatePartitions.add(ids[row]);
+            }
+        }
+        retained = batch.gather(retainedRows, candidatePartitions.size());
+        candidates = new BatchBuilder(batch, rows.length);
+        candidates.appendRange(retained, 0, retained.rowCount());
+    }
+}

@@ -1,0 +1,17 @@
+package org.australis.engine.state;
+
+import org.australis.core.batch.Batch;
+
+/** The mutable state of one bucket of {@link TimeBuckets}. */
+public interface BucketState {
+    /** Adds a non-empty batch of the operator's input. */
+    void addRows(Batch batch);
+
+    /** Returns an immutable snapshot. */
+    Batch exportState();
+
+    /** Merges a non-empty snapshot into this state. */
+    void importState(Batch state);
+
+    long estimateBytes();
+}

@@ -1,0 +1,93 @@
+package org.australis.engine.state;
+
+import java.util.Objects;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.schema.PhysicalType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes the values of one key column as 64-bit words that are equal exactly if the values are equal as grouping keys:
+ * NULL equals NULL, 0.0 equals -0.0, and NaN equals NaN.
+ */
+final class KeyCodec {
+    /** Not an int, a dictionary id or a canonical double: these are the bits of -0.0. */
+    private static final long NULL_WORD = Long.MIN_VALUE;
+
+    private final PhysicalType type;
+    private final int offset;
+    private final @Nullable BytesDictionary dictionary;
+
+    /** Creates a codec for the words that start at {@code offset} within each key. */
+    KeyCodec(PhysicalType type, int offset) {
+        this.type = type;
+        this.offset = offset;
+        this.dictionary = type == PhysicalType.BYTES ? new BytesDictionary() : null;
+    }
+
+    /** A long needs a second word, because every bit pattern is a value. The last word marks NULL. */
+    int getWordCount() {
+        return type == PhysicalType.LONG ? 2 : 1;
+    }
+
+    /** Writes this column's words of {@code rowCount} keys of {@code width} words into a zeroed array. */
+    void encodeColumn(Column column, int rowCount, long[] words, int width) {
+        switch (column) {
+            case Column.Ints ints -> {
+                int[] values = ints.values();
+                for (int row = 0; row < rowCount; row++) {
+                    words[row * width + offset] = values[row];
+                }
+            }
+            case Column.Longs longs -> {
+                long[] values = longs.values();
+                for (int row = 0; row < rowCount; row++) {
+                    words[row * width + offset] = values[row];
+                }
+            }
+            case Column.Doubles doubles -> {
+                double[] values = doubles.values();
+                for (int row = 0; row < rowCount; row++) {
+                    words[row * width + offset] = Double.doubleToLongBits(values[row] + 0.0);
+                }
+            }
+            case Column.Bytes bytes -> {
+                for (int row = 0; row < rowCount; row++) {
+                    words[row * width + offset] =
+                            Objects.requireNonNull(dictionary).findOrInsert(bytes, row);
+                }
+            }
+        }
+        boolean[] nulls = column.nulls();
+        for (int row = 0; nulls != null && row < rowCount; row++) {
+            if (nulls[row]) {
+                words[row * width + offset] = 0;
+                words[row * width + offset + getWordCount() - 1] = NULL_WORD;
+            }
+        }
+    }
+
+    Column decodeColumn(long[] words, int width, int keyCount) {
+        ColumnBuilder builder = new ColumnBuilder(type, keyCount);
+        int nullOffset = offset + getWordCount() - 1;
+        for (int key = 0; key < keyCount; key++) {
+            long word = words[key * width + offset];
+            if (words[key * width + nullOffset] == NULL_WORD) {
+                builder.appendNull();
+            } else if (dictionary != null) {
+                dictionary.appendValue((int) word, builder);
+            } else if (type == PhysicalType.INT) {
+                builder.appendInt((int) word);
+            } else if (type == PhysicalType.LONG) {
+                builder.appendLong(word);
+            } else {
+                builder.appendDouble(Double.longBitsToDouble(word));
+            }
+        }
+        return builder.build();
+    }
+
+    long estimateBytes() {
+        return dictionary == null ? 0 : dictionary.estimateBytes();
+    }
+}

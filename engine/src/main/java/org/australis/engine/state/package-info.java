@@ -1,0 +1,2 @@
+/** Data structures that several stateful operators share. */
+package org.australis.engine.state;
