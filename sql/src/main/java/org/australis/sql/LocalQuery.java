@@ -1,0 +1,106 @@
+package org.australis.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.batch.RowOrder;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.Pipeline;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * Runs every scan and stage of a plan in the calling thread. Its output equals the stable output of a cluster over the
+ * same input. Partitioned stages run as separate pipelines, as they do in a cluster.
+ */
+public final class LocalQuery {
+    private final QueryPlan plan;
+    private final long start;
+    private final List<Pipeline> scans = new ArrayList<>();
+    private final List<List<Pipeline>> partitionsByStage = new ArrayList<>();
+
+    public LocalQuery(QueryPlan plan, PipelineOptions options) {
+        this.plan = plan;
+        start = options.queryStart();
+        for (QueryPlan.Scan scan : plan.scans()) {
+            scans.add(PipelineCompiler.compile(scan.root(), options).create());
+        }
+        for (QueryPlan.Stage stage : plan.stages()) {
+            PipelineFactory factory = PipelineCompiler.compile(stage.root(), options);
+            partitionsByStage.add(Stream.generate(factory::create)
+                    .limit(stage.partitionCount())
+                    .toList());
+        }
+    }
+
+    /**
+     * Adds whole rows of a table, in any order. Their times must be at or after the last boundary and before the next
+     * one. Rows before the query's start, and rows of a table that the query does not read, are ignored.
+     */
+    public void accept(String table, Batch batch) {
+        Batch rows = start == Timestamps.BEGINNING ? batch : batch.slice(start, Timestamps.END);
+        for (int index = 0; index < scans.size() && !rows.isEmpty(); index++) {
+            if (plan.scans().get(index).table().equals(table)) {
+                scans.get(index).accept(0, rows);
+            }
+        }
+    }
+
+    /**
+     * Declares that all rows before {@code boundary}, of every table, have been accepted. Returns the result rows from the
+     * previous boundary up to this one, in canonical order. {@code Timestamps.END} completes the query.
+     */
+    public Batch advance(long boundary) {
+        return RowOrder.sort(advanceStage(plan.stages().size() - 1, boundary));
+    }
+
+    /** Returns how many expression evaluations failed and yielded NULL. */
+    public long getErrorCount() {
+        return Stream.concat(scans.stream(), partitionsByStage.stream().flatMap(List::stream))
+                .mapToLong(Pipeline::getErrorCount)
+                .sum();
+    }
+
+    private Batch advanceStage(int stageIndex, long boundary) {
+        List<Pipeline> partitions = partitionsByStage.get(stageIndex);
+        List<QueryPlan.StageInput> inputs = plan.stages().get(stageIndex).inputs();
+        for (int port = 0; port < inputs.size(); port++) {
+            int index = inputs.get(port).index();
+            boolean isScan = inputs.get(port).scan();
+            Batch rows = isScan ? scans.get(index).advance(boundary) : advanceStage(index, boundary);
+            QueryPlan.Step producer =
+                    isScan ? plan.scans().get(index) : plan.stages().get(index);
+            routeRows(rows, producer.outputKeys(), partitions, port);
+        }
+        List<Batch> outputs = new ArrayList<>();
+        for (Pipeline partition : partitions) {
+            outputs.add(partition.advance(boundary));
+        }
+        return Batch.concatenate(outputs);
+    }
+
+    private static void routeRows(Batch rows, List<Integer> keys, List<Pipeline> partitions, int port) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        if (partitions.size() == 1) {
+            partitions.getFirst().accept(port, rows);
+            return;
+        }
+        long[] hashes = RowHash.hashKeys(rows, keys);
+        for (int index = 0; index < partitions.size(); index++) {
+            int partition = index;
+            int[] selected = IntStream.range(0, hashes.length)
+                    .filter(row -> Math.floorMod(hashes[row], partitions.size()) == partition)
+                    .toArray();
+            if (selected.length > 0) {
+                partitions.get(partition).accept(port, rows.gather(selected, selected.length));
+            }
+        }
+    }
+}

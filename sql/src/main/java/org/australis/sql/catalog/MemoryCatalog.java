@@ -1,0 +1,61 @@
+package org.australis.sql.catalog;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.TableDefinition;
+import org.australis.sql.statement.Statement;
+import org.australis.sql.syntax.Position;
+import org.jspecify.annotations.Nullable;
+
+/** A catalog for one process. */
+public final class MemoryCatalog implements SqlCatalog {
+    private final Map<String, TableDefinition> tables = new LinkedHashMap<>();
+    private final Map<String, String> viewTexts = new LinkedHashMap<>();
+
+    /** Returns a catalog of the tables and views that the statements create. Other statements are ignored. */
+    public static MemoryCatalog fromStatements(List<Statement> statements) {
+        MemoryCatalog catalog = new MemoryCatalog();
+        for (Statement statement : statements) {
+            if (statement instanceof Statement.CreateTable table) {
+                catalog.addTable(table);
+            } else if (statement instanceof Statement.CreateView view) {
+                catalog.addView(view);
+            }
+        }
+        return catalog;
+    }
+
+    public void addTable(Statement.CreateTable statement) {
+        requireUnusedName(statement.definition().name(), statement.position());
+        tables.put(statement.definition().name(), statement.definition());
+    }
+
+    /** Adds a view without validating it. */
+    public void addView(Statement.CreateView statement) {
+        requireUnusedName(statement.name(), statement.position());
+        viewTexts.put(statement.name(), statement.select().text());
+    }
+
+    public List<TableDefinition> listTables() {
+        return List.copyOf(tables.values());
+    }
+
+    @Override
+    public @Nullable TableDefinition findTable(String name) {
+        return tables.get(name);
+    }
+
+    @Override
+    public @Nullable String findViewText(String name) {
+        return viewTexts.get(name);
+    }
+
+    private void requireUnusedName(String name, Position position) {
+        if (tables.containsKey(name) || viewTexts.containsKey(name)) {
+            throw position.createError(
+                    AustralisException.Code.CONFLICT, "a table or view named '" + name + "' already exists");
+        }
+    }
+}

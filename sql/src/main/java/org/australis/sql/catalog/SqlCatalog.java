@@ -1,0 +1,14 @@
+package org.australis.sql.catalog;
+
+import org.australis.core.schema.TableDefinition;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves names for the planner. The names are lower case, and tables and views share one namespace. */
+public interface SqlCatalog {
+    @Nullable
+    TableDefinition findTable(String name);
+
+    /** Returns the text of a view's SELECT. */
+    @Nullable
+    String findViewText(String name);
+}

@@ -1,0 +1,143 @@
+package org.australis.sql.explain;
+
+import static org.australis.core.value.Durations.formatDuration;
+import static org.australis.sql.explain.ExpressionFormatter.formatExpression;
+
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.SortKey;
+import org.australis.engine.plan.TimeColumn;
+import org.jspecify.annotations.Nullable;
+
+/** Formats one operator, without its inputs, as one line. */
+final class OperatorFormatter {
+    private final StringJoiner attributes = new StringJoiner("; ");
+
+    private OperatorFormatter() {}
+
+    static String formatOperator(PlanNode node) {
+        OperatorFormatter formatter = new OperatorFormatter();
+        formatter.addAttributes(node);
+        return (node.getClass().getSimpleName() + " " + formatter.attributes).strip();
+    }
+
+    static String formatColumns(Schema schema, List<Integer> columns) {
+        return columns.stream().map(index -> schema.getField(index).name()).collect(Collectors.joining(", "));
+    }
+
+    private void addAttributes(PlanNode node) {
+        Schema input = node.inputs().isEmpty()
+                ? node.schema()
+                : node.inputs().getFirst().schema();
+        switch (node) {
+            case PlanNode.Input port -> addAttribute("port", String.valueOf(port.port()));
+            case PlanNode.Union _ -> attributes.add("ALL");
+            case PlanNode.Calc calc -> {
+                addList("select", calc.projections(), projection -> formatExpression(projection, input));
+                addCondition("where", calc.predicate(), input);
+            }
+            case PlanNode.WindowAssign window -> addWindow(input, window.timeColumn(), window.slide(), window.size());
+            case PlanNode.SessionAssign session -> {
+                addTimeAndKeys(input, session.time(), session.keys());
+                addAttribute("gap", formatDuration(session.gap()));
+            }
+            case PlanNode.WindowAggregate aggregate -> {
+                attributes.add(aggregate.phase().name());
+                addWindow(input, aggregate.timeColumn(), aggregate.slide(), aggregate.size());
+                addAttribute("delay", formatDuration(aggregate.delay()));
+                addAttribute("keys", formatColumns(input, aggregate.keys()));
+                addCalls(aggregate.calls());
+            }
+            case PlanNode.GroupAggregate aggregate -> {
+                addTimeAndKeys(input, aggregate.time(), aggregate.keys());
+                addCalls(aggregate.calls());
+            }
+            case PlanNode.TopN topN -> {
+                addTimeAndKeys(input, topN.time(), topN.keys());
+                addList("order", topN.order(), key -> formatSortKey(input, key));
+                addAttribute("limit", String.valueOf(topN.limit()));
+            }
+            case PlanNode.Over over -> {
+                addTimeAndKeys(input, over.time(), over.keys());
+                addAttribute("preceding", formatDuration(over.preceding()));
+                addCalls(over.calls());
+            }
+            case PlanNode.IntervalJoin join -> addIntervalJoin(join);
+            case PlanNode.ReferenceJoin join -> {
+                attributes.add(join.type() + " " + join.table());
+                addJoinCondition(input, join.keys(), join.tableSchema(), join.tableKeys(), join.condition());
+            }
+        }
+    }
+
+    private void addIntervalJoin(PlanNode.IntervalJoin join) {
+        Schema left = join.left().schema();
+        Schema right = join.right().schema();
+        attributes.add(join.type().name());
+        addAttribute(
+                "right." + right.getField(join.rightTime().index()).name() + " - left."
+                        + left.getField(join.leftTime().index()).name(),
+                "[" + formatDuration(join.lower()) + ", " + formatDuration(join.upper()) + "]");
+        addJoinCondition(left, join.leftKeys(), right, join.rightKeys(), join.condition());
+    }
+
+    private void addJoinCondition(
+            Schema left,
+            List<Integer> leftKeys,
+            Schema right,
+            List<Integer> rightKeys,
+            @Nullable Expression condition) {
+        addAttribute("left keys", formatColumns(left, leftKeys));
+        addAttribute("right keys", formatColumns(right, rightKeys));
+        addCondition("on", condition, new Schema(qualifyFields("left.", left)).append(qualifyFields("right.", right)));
+    }
+
+    private static List<Field> qualifyFields(String prefix, Schema schema) {
+        return schema.fields().stream()
+                .map(field -> new Field(prefix + field.name(), field.type()))
+                .toList();
+    }
+
+    private static String formatSortKey(Schema input, SortKey key) {
+        return input.getField(key.column()).name()
+                + (key.descending() ? " DESC" : "")
+                + (key.nullsFirst() ? " NULLS FIRST" : "");
+    }
+
+    private void addWindow(Schema input, int timeColumn, long slide, long size) {
+        addAttribute("time", input.getField(timeColumn).name());
+        addAttribute("size", formatDuration(size));
+        addAttribute("slide", slide == size ? "" : formatDuration(slide));
+    }
+
+    private void addTimeAndKeys(Schema input, TimeColumn time, List<Integer> keys) {
+        addAttribute("time", input.getField(time.index()).name());
+        addAttribute("max offset", formatDuration(time.maxOffset()));
+        addAttribute("keys", formatColumns(input, keys));
+    }
+
+    private void addCalls(List<AggregateCall> calls) {
+        addList("aggregates", calls, call -> call.result().name());
+    }
+
+    private void addCondition(String name, @Nullable Expression condition, Schema input) {
+        addAttribute(name, condition == null ? "" : formatExpression(condition, input));
+    }
+
+    private <T> void addList(String name, List<T> items, Function<T, String> formatter) {
+        addAttribute(name, items.stream().map(formatter).collect(Collectors.joining(", ")));
+    }
+
+    private void addAttribute(String name, String value) {
+        if (!value.isEmpty()) {
+            attributes.add(name + ": " + value);
+        }
+    }
+}

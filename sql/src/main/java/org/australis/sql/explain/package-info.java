@@ -1,0 +1,2 @@
+/** Plans as text, for EXPLAIN. Nothing here loads Calcite. */
+package org.australis.sql.explain;

@@ -1,0 +1,84 @@
+package org.australis.sql.statement;
+
+import org.australis.core.schema.TableDefinition;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.SqlText;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement of a script. Table, view and query names are lower case. Stream, site and region names are as written.
+ * An executor reports its own errors with {@code position().createError(...)}.
+ */
+public sealed interface Statement {
+    /** Returns the position of the statement's first token. */
+    Position position();
+
+    /** CREATE TABLE or CREATE REFERENCE TABLE. */
+    record CreateTable(Position position, TableDefinition definition) implements Statement {}
+
+    /**
+     * CREATE STREAM.
+     *
+     * @param region null if the statement names none
+     * @param site empty if the stream has none
+     */
+    record CreateStream(
+            Position position,
+            String name,
+            String table,
+            @Nullable String region,
+            String site,
+            StartOption start,
+            boolean paused)
+            implements Statement {}
+
+    /** ALTER STREAM. */
+    record AlterStream(Position position, String name, String table, StreamAction action) implements Statement {}
+
+    /**
+     * ALTER SITE.
+     *
+     * @param table null for the site's streams in every table
+     */
+    record AlterSite(
+            Position position, String site, @Nullable String table, StreamAction action) implements Statement {}
+
+    /** CREATE VIEW. A catalog stores {@code select.text()}. */
+    record CreateView(Position position, String name, SqlText select) implements Statement {}
+
+    /** CREATE QUERY. */
+    record CreateQuery(Position position, String name, QueryOptions options, SqlText select) implements Statement {}
+
+    /** DROP QUERY. The record stays unless {@code purge} is set. */
+    record DropQuery(Position position, String name, boolean ifExists, boolean purge) implements Statement {}
+
+    /** DROP VIEW. */
+    record DropView(Position position, String name, boolean ifExists) implements Statement {}
+
+    /** DROP TABLE. */
+    record DropTable(Position position, String name, boolean ifExists) implements Statement {}
+
+    /** EXPLAIN of an existing query. */
+    record ExplainQuery(Position position, String name) implements Statement {}
+
+    /** EXPLAIN of a SELECT or of a CREATE QUERY. It creates nothing. */
+    record ExplainSelect(Position position, QueryOptions options, SqlText select) implements Statement {}
+
+    /** SHOW. */
+    record Show(Position position, ShowTarget target) implements Statement {}
+
+    /** What ALTER STREAM and ALTER SITE do. */
+    enum StreamAction {
+        PAUSE,
+        RESUME,
+        CLOSE
+    }
+
+    /** What SHOW lists. */
+    enum ShowTarget {
+        QUERIES,
+        TABLES,
+        STREAMS,
+        VIEWS
+    }
+}

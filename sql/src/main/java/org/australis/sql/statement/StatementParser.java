@@ -1,0 +1,243 @@
+package org.australis.sql.statement;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.Token;
+import org.australis.sql.syntax.TokenCursor;
+
+/** Parses scripts. Every error is an {@link AustralisException} that names the line, the column and the cause. */
+public final class StatementParser {
+    private static final Pattern OBJECT_NAME = Pattern.compile("[a-z_][a-z0-9_-]{0,127}");
+    private static final int MAX_STREAM_NAME_LENGTH = 128;
+    private static final int MAX_REPLICA_COUNT = 64;
+    private static final int MAX_PARALLELISM = 256;
+    private static final int DEFAULT_REPLICA_COUNT = 2;
+    private static final long DEFAULT_MAX_DELAY = 3 * Timestamps.SECOND;
+    private static final long LARGEST_MAX_DELAY = 86_400 * Timestamps.SECOND;
+    private static final List<String> STREAM_OPTIONS = List.of("region", "site", "start", "paused");
+    private static final List<String> QUERY_OPTIONS =
+            List.of("max_delay", "replicas", "regions", "placement", "parallelism", "start", "key", "retention");
+
+    private final TokenCursor cursor;
+
+    private StatementParser(String script) {
+        cursor = new TokenCursor(SqlText.of(script));
+    }
+
+    /** Parses statements that are separated by semicolons. */
+    public static List<Statement> parseScript(String script) {
+        StatementParser parser = new StatementParser(script);
+        List<Statement> statements = new ArrayList<>();
+        while (!parser.cursor.isAtEnd()) {
+            if (parser.cursor.acceptTokens(";")) {
+                continue;
+            }
+            statements.add(parser.parseStatement());
+            if (!parser.cursor.isAtEnd()) {
+                parser.cursor.expectToken(";");
+            }
+        }
+        return statements;
+    }
+
+    /**
+     * Parses the value of a {@code set} option: {@code column = expression} pairs, separated by commas or semicolons.
+     */
+    public static SequencedMap<String, SqlText> parseAssignments(String text) {
+        TokenCursor cursor = new TokenCursor(new SqlText(text, new Position("set", 1, 1)));
+        SequencedMap<String, SqlText> assignments = new LinkedHashMap<>();
+        do {
+            Token column = cursor.readIdentifier("a column name");
+            cursor.expectToken("=");
+            if (assignments.put(column.getLowerCaseText(), cursor.readText("an expression", true)) != null) {
+                throw column.position().createError("column " + column.formatForMessage() + " is assigned twice");
+            }
+        } while ((cursor.acceptTokens(",") || cursor.acceptTokens(";")) && !cursor.isAtEnd());
+        return assignments;
+    }
+
+    private Statement parseStatement() {
+        Position position = cursor.peekToken().position();
+        if (cursor.acceptTokens("CREATE")) {
+            return parseCreate(position);
+        }
+        if (cursor.acceptTokens("ALTER")) {
+            return parseAlter(position);
+        }
+        if (cursor.acceptTokens("DROP")) {
+            return parseDrop(position);
+        }
+        if (cursor.acceptTokens("EXPLAIN")) {
+            return parseExplain(position);
+        }
+        if (cursor.acceptTokens("SHOW")) {
+            return new Statement.Show(position, parseKeyword(Statement.ShowTarget.values()));
+        }
+        if (isAtSelect()) {
+            throw position.createError(
+                    "a SELECT runs continuously and needs a name: write CREATE QUERY name AS SELECT");
+        }
+        throw cursor.createSyntaxError("CREATE, ALTER, DROP, EXPLAIN or SHOW");
+    }
+
+    private Statement parseCreate(Position position) {
+        boolean reference = cursor.acceptTokens("REFERENCE", "TABLE");
+        if (reference || cursor.acceptTokens("TABLE")) {
+            return new Statement.CreateTable(
+                    position, TableParser.parseDefinition(cursor, position, parseObjectName("table"), reference));
+        }
+        if (cursor.acceptTokens("STREAM")) {
+            return parseCreateStream(position);
+        }
+        if (cursor.acceptTokens("VIEW")) {
+            String name = parseObjectName("view");
+            cursor.expectToken("AS");
+            return new Statement.CreateView(position, name, parseSelect());
+        }
+        if (cursor.acceptTokens("QUERY")) {
+            return parseCreateQuery(position);
+        }
+        throw cursor.createSyntaxError("TABLE, REFERENCE TABLE, STREAM, VIEW or QUERY");
+    }
+
+    private Statement parseCreateStream(Position position) {
+        String name = parseStreamName("stream");
+        cursor.expectToken("INTO");
+        String table = parseObjectName("table");
+        OptionList options = OptionList.parseOptions(cursor, STREAM_OPTIONS);
+        Token site = options.findValue("site");
+        return new Statement.CreateStream(
+                position,
+                name,
+                table,
+                options.findText("region"),
+                site == null ? "" : validateStreamName(site, "site"),
+                options.getStart(),
+                options.getBoolean("paused"));
+    }
+
+    private Statement.CreateQuery parseCreateQuery(Position position) {
+        String name = parseObjectName("query");
+        QueryOptions options = parseQueryOptions(position);
+        cursor.expectToken("AS");
+        return new Statement.CreateQuery(position, name, options, parseSelect());
+    }
+
+    private QueryOptions parseQueryOptions(Position position) {
+        OptionList options = OptionList.parseOptions(cursor, QUERY_OPTIONS);
+        List<String> regions = options.getList("regions");
+        int replicaCount =
+                options.getInteger("replicas", Math.max(DEFAULT_REPLICA_COUNT, regions.size()), MAX_REPLICA_COUNT);
+        if (replicaCount < regions.size()) {
+            throw position.createError("option regions lists " + regions.size()
+                    + " regions that each need a replica, but option replicas is " + replicaCount);
+        }
+        Token key = options.findValue("key");
+        return new QueryOptions(
+                options.getDuration("max_delay", DEFAULT_MAX_DELAY, LARGEST_MAX_DELAY),
+                replicaCount,
+                regions,
+                new PlannerOptions(
+                        options.getChoice("placement", List.of(Placement.values())),
+                        options.getInteger("parallelism", 1, MAX_PARALLELISM)),
+                options.getStart(),
+                options.getList("key"),
+                options.getRetention(),
+                key == null ? position : key.position());
+    }
+
+    private Statement parseAlter(Position position) {
+        if (cursor.acceptTokens("STREAM")) {
+            String name = parseStreamName("stream");
+            cursor.expectToken("INTO");
+            String table = parseObjectName("table");
+            return new Statement.AlterStream(position, name, table, parseKeyword(Statement.StreamAction.values()));
+        }
+        if (cursor.acceptTokens("SITE")) {
+            String site = parseStreamName("site");
+            String table = cursor.acceptTokens("INTO") ? parseObjectName("table") : null;
+            return new Statement.AlterSite(position, site, table, parseKeyword(Statement.StreamAction.values()));
+        }
+        throw cursor.createSyntaxError("STREAM or SITE");
+    }
+
+    private Statement parseDrop(Position position) {
+        if (cursor.acceptTokens("QUERY")) {
+            boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
+            return new Statement.DropQuery(position, parseObjectName("query"), ifExists, cursor.acceptTokens("PURGE"));
+        }
+        if (cursor.acceptTokens("VIEW")) {
+            boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
+            return new Statement.DropView(position, parseObjectName("view"), ifExists);
+        }
+        if (cursor.acceptTokens("TABLE") || cursor.acceptTokens("REFERENCE", "TABLE")) {
+            boolean ifExists = cursor.acceptTokens("IF", "EXISTS");
+            return new Statement.DropTable(position, parseObjectName("table"), ifExists);
+        }
+        throw cursor.createSyntaxError("QUERY, VIEW or TABLE");
+    }
+
+    private Statement parseExplain(Position position) {
+        if (cursor.acceptTokens("CREATE", "QUERY")) {
+            Statement.CreateQuery query = parseCreateQuery(position);
+            return new Statement.ExplainSelect(position, query.options(), query.select());
+        }
+        if (isAtSelect()) {
+            return new Statement.ExplainSelect(position, parseQueryOptions(position), parseSelect());
+        }
+        return new Statement.ExplainQuery(position, parseObjectName("query"));
+    }
+
+    private boolean isAtSelect() {
+        return Stream.of("SELECT", "WITH", "(").anyMatch(cursor.peekToken()::matches);
+    }
+
+    private SqlText parseSelect() {
+        if (!isAtSelect()) {
+            throw cursor.createSyntaxError("SELECT");
+        }
+        return cursor.readText("SELECT", false);
+    }
+
+    private String parseObjectName(String objectKind) {
+        Token name = cursor.readIdentifier("a " + objectKind + " name");
+        if (!OBJECT_NAME.matcher(name.getLowerCaseText()).matches()) {
+            throw name.position()
+                    .createError(
+                            objectKind + " name " + name.formatForMessage() + " must have at most 128 ASCII letters,"
+                                    + " digits, underscores and hyphens, and begin with a letter or an underscore");
+        }
+        return name.getLowerCaseText();
+    }
+
+    private String parseStreamName(String objectKind) {
+        return validateStreamName(cursor.readValue("a " + objectKind + " name"), objectKind);
+    }
+
+    private static String validateStreamName(Token name, String objectKind) {
+        if (name.text().isBlank() || name.text().length() > MAX_STREAM_NAME_LENGTH) {
+            throw name.position()
+                    .createError("a " + objectKind + " name must have 1 to " + MAX_STREAM_NAME_LENGTH + " characters");
+        }
+        return name.text();
+    }
+
+    private <T extends Enum<T>> T parseKeyword(T[] choices) {
+        for (T choice : choices) {
+            if (cursor.acceptTokens(choice.name())) {
+                return choice;
+            }
+        }
+        throw cursor.createSyntaxError(
+                "one of " + Arrays.stream(choices).map(Enum::name).collect(Collectors.joining(", ")));
+    }
+}

@@ -1,0 +1,110 @@
+package org.australis.sql.statement;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.Token;
+import org.australis.sql.syntax.TokenCursor;
+import org.australis.sql.syntax.TypeParser;
+
+/** Parses the column list and the options of CREATE TABLE. */
+final class TableParser {
+    private static final int MAX_COLUMN_COUNT = 1000;
+    private static final List<String> LAYOUT_OPTIONS =
+            List.of("delimiter", "columns", "null", "comment", OptionList.SET_OPTION);
+    private static final List<String> STREAM_TABLE_OPTIONS = Stream.concat(
+                    Stream.of("time_column", "stream_column", "site_column", "retention"), LAYOUT_OPTIONS.stream())
+            .toList();
+    private static final List<DataType.Kind> NAME_KINDS =
+            List.of(DataType.Kind.INT, DataType.Kind.BIGINT, DataType.Kind.VARCHAR);
+
+    private TableParser() {}
+
+    static TableDefinition parseDefinition(TokenCursor cursor, Position position, String name, boolean reference) {
+        Schema schema = parseColumns(cursor);
+        OptionList options = OptionList.parseOptions(cursor, reference ? LAYOUT_OPTIONS : STREAM_TABLE_OPTIONS);
+        Map<String, String> remainingOptions = new TreeMap<>();
+        for (String option : STREAM_TABLE_OPTIONS) {
+            String value = options.findText(option);
+            if (value != null && !option.endsWith("_column")) {
+                remainingOptions.put(option, value);
+            }
+        }
+        if (reference) {
+            return new TableDefinition(name, schema, true, -1, -1, -1, remainingOptions);
+        }
+        options.getRetention();
+        int timeColumn = findColumn(schema, options, "time_column", List.of(DataType.Kind.TIMESTAMP));
+        timeColumn = timeColumn >= 0 ? timeColumn : findOnlyTimestampColumn(schema, position);
+        int streamColumn = findColumn(schema, options, "stream_column", NAME_KINDS);
+        int siteColumn = findColumn(schema, options, "site_column", NAME_KINDS);
+        List<Field> fields = new ArrayList<>(schema.fields());
+        Field timeField = fields.get(timeColumn);
+        fields.set(timeColumn, new Field(timeField.name(), timeField.type().withNullable(false)));
+        return new TableDefinition(
+                name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions);
+    }
+
+    private static Schema parseColumns(TokenCursor cursor) {
+        Schema schema = Schema.of();
+        cursor.expectToken("(");
+        do {
+            Token name = cursor.readIdentifier("a column name");
+            if (schema.indexOf(name.text()) >= 0) {
+                throw name.position().createError("column " + name.formatForMessage() + " is declared twice");
+            }
+            if (schema.size() == MAX_COLUMN_COUNT) {
+                throw name.position()
+                        .createError(
+                                AustralisException.Code.LIMIT_EXCEEDED,
+                                "a table has at most " + MAX_COLUMN_COUNT + " columns");
+            }
+            DataType type = TypeParser.parseColumnType(cursor);
+            boolean nullable = cursor.acceptTokens("NULL") || !cursor.acceptTokens("NOT", "NULL");
+            schema = schema.append(List.of(new Field(name.text(), type.withNullable(nullable))));
+        } while (cursor.acceptTokens(","));
+        if (!cursor.acceptTokens(")")) {
+            throw cursor.createSyntaxError("',' or ')'");
+        }
+        return schema;
+    }
+
+    private static int findColumn(Schema schema, OptionList options, String option, List<DataType.Kind> kinds) {
+        Token value = options.findValue(option);
+        if (value == null) {
+            return -1;
+        }
+        int index = schema.indexOf(value.text());
+        if (index < 0) {
+            throw value.position()
+                    .createError(option + " " + value.formatForMessage() + " is not a column of the table");
+        }
+        if (!kinds.contains(schema.getType(index).kind())) {
+            throw value.position()
+                    .createError(option + " " + value.formatForMessage() + " is " + schema.getType(index)
+                            + ", but must be " + kinds.stream().map(Enum::name).collect(Collectors.joining(" or ")));
+        }
+        return index;
+    }
+
+    private static int findOnlyTimestampColumn(Schema schema, Position position) {
+        int[] candidates = IntStream.range(0, schema.size())
+                .filter(index -> schema.getType(index).kind() == DataType.Kind.TIMESTAMP)
+                .toArray();
+        if (candidates.length != 1) {
+            throw position.createError("the table has " + candidates.length + " TIMESTAMP columns; name its event time"
+                    + " with WITH (time_column = '...'), or use CREATE REFERENCE TABLE");
+        }
+        return candidates[0];
+    }
+}
