@@ -7,7 +7,7 @@ public interface BucketState {
     /** Adds a non-empty batch of the operator's input. */
     void addRows(Batch batch);
 
-    /** Returns an immutable snapshot. */
+    /** Returns an immutable snapshot. It may compact the state, and so change its size. */
     Batch exportState();
 
     /** Merges a non-empty snapshot into this state. */

@@ -67,14 +67,15 @@ public final class TimeBuckets<S extends BucketState> {
 
     /** Copies the buckets of {@code source} into this empty instance. */
     public void copyFrom(TimeBuckets<S> source) {
-        source.buckets.forEach((start, state) -> updateBucket(start, state.exportState(), BucketState::importState));
+        source.buckets.forEach(
+                (start, state) -> updateBucket(start, source.exportBucket(state), BucketState::importState));
     }
 
     public void writeState(WireWriter writer) {
         writer.writeVarLong(buckets.size());
         buckets.forEach((start, state) -> {
             writer.writeLong(start);
-            BatchChunks.writeBatch(writer, state.exportState());
+            BatchChunks.writeBatch(writer, exportBucket(state));
         });
     }
 
@@ -99,6 +100,13 @@ public final class TimeBuckets<S extends BucketState> {
             row++;
         }
         return row;
+    }
+
+    private Batch exportBucket(S state) {
+        totalBytes -= state.estimateBytes();
+        Batch snapshot = state.exportState();
+        totalBytes += state.estimateBytes();
+        return snapshot;
     }
 
     private void updateBucket(long start, Batch batch, BiConsumer<S, Batch> update) {
