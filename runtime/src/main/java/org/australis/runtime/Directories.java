@@ -1,0 +1,36 @@
+package org.australis.runtime;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
+
+/** Operations on directory trees. */
+public final class Directories {
+    private Directories() {}
+
+    /** Creates a directory and its missing ancestors with access for the owner only. */
+    public static void createPrivate(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
+    }
+
+    /** Deletes a file or a directory tree, if it exists. Symbolic links are not followed. */
+    public static void deleteRecursively(Path path) {
+        try {
+            if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+                try (Stream<Path> entries = Files.list(path)) {
+                    entries.toList().forEach(Directories::deleteRecursively);
+                }
+            }
+            Files.deleteIfExists(path);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot delete " + path, exception);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+package org.australis.runtime;
+
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread that drives Netty and runs all protocol code. Netty's handlers only queue events. Each turn polls the
+ * sockets, then runs the network events, the due timers and the tasks, and flushes each connection once. A turn with
+ * none of these runs a slice of background tasks. Every phase is bounded, so none starves another.
+ *
+ * <p>The methods of {@link Scheduler} are for the loop's thread only. See journal/event-loop.md.
+ */
+final class NettyEventLoop implements Scheduler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NettyEventLoop.class);
+    private static final long SLICE_NANOS = Timestamps.MILLISECOND;
+    /** The work on network events after which timers and tasks get their turn. */
+    private static final long NETWORK_PHASE_NANOS = 10 * SLICE_NANOS;
+    /** A saturated loop runs one background slice in this period. */
+    private static final long BACKGROUND_PERIOD_NANOS = 20 * SLICE_NANOS;
+
+    private static final long MAX_WAIT_NANOS = 60 * Timestamps.SECOND;
+    private static final int OFFLOAD_THREAD_COUNT = 2;
+
+    private final Clock clock;
+    private final Thread thread;
+    private final ManualIoEventLoop ioLoop;
+    private final StallDetector stallDetector;
+    private final ExecutorService offloadPool;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final ArrayDeque<Runnable> networkEvents = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
+    private final OrderedTasks timers = new OrderedTasks();
+    private final OrderedTasks backgroundTasks = new OrderedTasks();
+    private long lastBackgroundNanos;
+    private volatile boolean stopRequested;
+    private volatile @Nullable Throwable failure;
+
+    NettyEventLoop(String name, Clock clock) {
+        this.clock = clock;
+        thread = new FastThreadLocalThread(this::runUntilStopped, name);
+        thread.setDaemon(true);
+        ioLoop = new ManualIoEventLoop(thread, NettyTransports.createIoHandlerFactory());
+        stallDetector = new StallDetector(clock, thread, LOGGER::warn);
+        offloadPool = ThreadPools.createPool(name + "-offload", OFFLOAD_THREAD_COUNT);
+    }
+
+    void start() {
+        thread.start();
+        stallDetector.start();
+    }
+
+    ManualIoEventLoop getIoLoop() {
+        return ioLoop;
+    }
+
+    LoopStatistics getStatistics() {
+        return stallDetector.getStatistics();
+    }
+
+    boolean isLoopThread() {
+        return ioLoop.inEventLoop();
+    }
+
+    /** Completes when the thread ends, exceptionally after {@link #fail}. */
+    CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /** Queues a task from any thread. A loop that has stopped drops it. */
+    void post(Runnable task) {
+        if (isLoopThread()) {
+            tasks.add(task);
+            return;
+        }
+        try {
+            ioLoop.execute(() -> tasks.add(task));
+        } catch (RejectedExecutionException exception) {
+            LOGGER.debug("dropped a task because the event loop has stopped", exception);
+        }
+    }
+
+    /** Ends the loop after the current turn. Any thread may call it. */
+    void stop() {
+        stopRequested = true;
+        post(() -> {});
+    }
+
+    /** Ends the loop after the current task, because of an error that it cannot survive. Any thread may call it. */
+    void fail(Throwable error) {
+        if (failure == null) {
+            failure = error;
+        }
+        stop();
+    }
+
+    void queueNetworkEvent(Runnable event) {
+        networkEvents.add(event);
+    }
+
+    /** Runs {@code flush} at the end of this turn. */
+    void queueFlush(Runnable flush) {
+        flushes.add(flush);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        requireLoopThread();
+        tasks.add(task);
+    }
+
+    @Override
+    public void executeInBackground(long order, Runnable task) {
+        requireLoopThread();
+        backgroundTasks.add(order, task);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+        requireLoopThread();
+        return timers.add(Timestamps.add(clock.monotonicNanos(), Math.max(0, delayNanos)), task);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> offload(Supplier<T> work) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        offloadPool.execute(() -> {
+            try {
+                T value = work.get();
+                post(() -> result.complete(value));
+            } catch (OutOfMemoryError error) {
+                fail(error);
+            } catch (RuntimeException | Error error) {
+                post(() -> result.completeExceptionally(error));
+            }
+        });
+        return result;
+    }
+
+    private void requireLoopThread() {
+        if (!isLoopThread()) {
+            throw new IllegalStateException("the scheduler of " + thread.getName() + " was called on thread "
+                    + Thread.currentThread().getName());
+        }
+    }
+
+    private void runUntilStopped() {
+        try {
+            while (!stopRequested) {
+                pollNetwork();
+                runTurn();
+            }
+        } catch (RuntimeException | Error error) {
+            failure = error;
+        }
+        try {
+            releaseResources();
+        } finally {
+            Throwable error = failure;
+            if (error == null) {
+                termination.complete(null);
+            } else {
+                termination.completeExceptionally(error);
+            }
+        }
+    }
+
+    private void pollNetwork() {
+        if (!networkEvents.isEmpty()) {
+            // Unread bytes stay in the kernel, which bounds the queue and slows the senders.
+            ioLoop.runNonBlockingTasks(0);
+            return;
+        }
+        long waitNanos = Math.min(timers.getFirstKey() - clock.monotonicNanos(), MAX_WAIT_NANOS);
+        if (waitNanos <= 0 || !tasks.isEmpty() || !backgroundTasks.isEmpty()) {
+            ioLoop.runNow();
+        } else {
+            ioLoop.run(waitNanos);
+        }
+    }
+
+    private void runTurn() {
+        long pollNanos = clock.monotonicNanos();
+        stallDetector.beginTurn(pollNanos);
+        boolean isIdle = networkEvents.isEmpty() && tasks.isEmpty() && timers.getFirstKey() > pollNanos;
+        runNetworkEvents(pollNanos);
+        // A timer runs only after a poll that followed its deadline, so a pause is not mistaken for a silent peer.
+        while (timers.getFirstKey() < pollNanos) {
+            runTask(timers.removeFirst());
+        }
+        runTasks();
+        runFlushes();
+        if (backgroundTasks.isEmpty()) {
+            lastBackgroundNanos = pollNanos;
+        } else if (isIdle || pollNanos - lastBackgroundNanos >= BACKGROUND_PERIOD_NANOS) {
+            runBackgroundSlice();
+            runFlushes();
+        }
+        stallDetector.endTurn(clock.monotonicNanos());
+    }
+
+    private void runNetworkEvents(long startNanos) {
+        long workNanos = 0;
+        long previousNanos = startNanos;
+        while (!networkEvents.isEmpty() && workNanos < NETWORK_PHASE_NANOS) {
+            runTask(networkEvents.remove());
+            long nowNanos = clock.monotonicNanos();
+            // The cap keeps one pause of the process from ending the phase.
+            workNanos += Math.min(nowNanos - previousNanos, 2 * SLICE_NANOS);
+            previousNanos = nowNanos;
+        }
+    }
+
+    /** Runs the queued tasks, and for at most one slice the tasks that these queue. */
+    private void runTasks() {
+        for (int count = tasks.size(); count > 0; count--) {
+            runTask(tasks.remove());
+        }
+        if (!tasks.isEmpty()) {
+            long endNanos = clock.monotonicNanos() + SLICE_NANOS;
+            do {
+                runTask(tasks.remove());
+            } while (!tasks.isEmpty() && clock.monotonicNanos() < endNanos);
+        }
+    }
+
+    private void runBackgroundSlice() {
+        long endNanos = clock.monotonicNanos() + SLICE_NANOS;
+        do {
+            runTask(backgroundTasks.removeFirst());
+            lastBackgroundNanos = clock.monotonicNanos();
+        } while (!backgroundTasks.isEmpty()
+                && tasks.isEmpty()
+                && lastBackgroundNanos < Math.min(endNanos, timers.getFirstKey()));
+    }
+
+    private void runFlushes() {
+        while (!flushes.isEmpty()) {
+            runTask(flushes.remove());
+        }
+    }
+
+    private void runTask(Runnable task) {
+        if (failure != null) {
+            return;
+        }
+        try {
+            task.run();
+        } catch (OutOfMemoryError error) {
+            fail(error);
+        } catch (RuntimeException | Error error) {
+            LOGGER.error("a task of the event loop failed", error);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The loop below waits for the same termination.
+    private void releaseResources() {
+        stallDetector.close();
+        offloadPool.shutdownNow();
+        ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        while (!ioLoop.isTerminated()) {
+            ioLoop.runNow();
+        }
+    }
+}

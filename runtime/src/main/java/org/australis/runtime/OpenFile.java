@@ -1,0 +1,174 @@
+package org.australis.runtime;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.core.io.Storage;
+
+/**
+ * The state that all handles of one file share. At most one fsync is in progress. The requests that arrive meanwhile
+ * share the next one, and a request that follows no write needs none.
+ */
+final class OpenFile {
+    /** The JDK copies heap arrays through a cached direct buffer of the largest size that it has transferred. */
+    private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+    private final FileChannel channel;
+    private final NettyEventLoop loop;
+    private final DiskSyncer syncer;
+    private final Consumer<OpenFile> releaseListener;
+    private Path path;
+    private long size;
+    private int handleCount;
+    // An earlier process may have left unsynced writes, so both flags start as true.
+    private boolean contentDirty = true;
+    private boolean pathDirty = true;
+    private boolean syncing;
+    private List<Runnable> pendingCallbacks = new ArrayList<>();
+
+    OpenFile(Path path, NettyEventLoop loop, DiskSyncer syncer, Consumer<OpenFile> releaseListener) throws IOException {
+        this.path = path;
+        this.loop = loop;
+        this.syncer = syncer;
+        this.releaseListener = releaseListener;
+        channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        size = channel.size();
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    void setPath(Path newPath) {
+        path = newPath;
+        pathDirty = true;
+    }
+
+    Storage.File createHandle() {
+        handleCount++;
+        return new Handle();
+    }
+
+    void closeChannel() {
+        try {
+            channel.close();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot close " + path, exception);
+        }
+    }
+
+    private void startSync() {
+        if (syncing) {
+            return;
+        }
+        if (pendingCallbacks.isEmpty()) {
+            if (handleCount == 0) {
+                releaseListener.accept(this);
+                closeChannel();
+            }
+            return;
+        }
+        List<Runnable> callbacks = pendingCallbacks;
+        pendingCallbacks = new ArrayList<>();
+        if (!contentDirty && !pathDirty) {
+            callbacks.forEach(loop::execute);
+            startSync();
+            return;
+        }
+        syncing = true;
+        syncer.sync(contentDirty ? channel : null, pathDirty ? List.of(path) : List.of(), () -> {
+            syncing = false;
+            callbacks.forEach(loop::execute);
+            startSync();
+        });
+        contentDirty = false;
+        pathDirty = false;
+    }
+
+    private final class Handle implements Storage.File {
+        private boolean closed;
+
+        @Override
+        public long size() {
+            return size;
+        }
+
+        @Override
+        public void append(byte[] bytes, int offset, int length) {
+            requireOpen();
+            Objects.checkFromIndexSize(offset, length, bytes.length);
+            contentDirty = true;
+            try {
+                for (int done = 0; done < length; ) {
+                    int count = Math.min(length - done, MAX_TRANSFER_BYTES);
+                    done += channel.write(ByteBuffer.wrap(bytes, offset + done, count), size + done);
+                }
+                size += length;
+            } catch (IOException exception) {
+                truncate(size);
+                throw new UncheckedIOException("cannot append " + length + " bytes to " + path, exception);
+            }
+        }
+
+        @Override
+        public void read(long position, byte[] target, int offset, int length) {
+            requireOpen();
+            try {
+                for (int done = 0; done < length; ) {
+                    ByteBuffer buffer =
+                            ByteBuffer.wrap(target, offset + done, Math.min(length - done, MAX_TRANSFER_BYTES));
+                    int count = channel.read(buffer, position + done);
+                    if (count < 0) {
+                        throw new EOFException("the file has " + channel.size() + " bytes");
+                    }
+                    done += count;
+                }
+            } catch (IOException exception) {
+                throw new UncheckedIOException(
+                        "cannot read " + length + " bytes at position " + position + " of " + path, exception);
+            }
+        }
+
+        @Override
+        public void truncate(long newSize) {
+            requireOpen();
+            contentDirty = true;
+            try {
+                channel.truncate(newSize);
+                size = Math.min(size, newSize);
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot truncate " + path + " to " + newSize + " bytes", exception);
+            }
+        }
+
+        @Override
+        public void sync(Runnable callback) {
+            requireOpen();
+            pendingCallbacks.add(callback);
+            startSync();
+        }
+
+        @Override
+        public void close() {
+            if (!closed) {
+                closed = true;
+                handleCount--;
+                startSync();
+            }
+        }
+
+        private void requireOpen() {
+            if (closed) {
+                throw new IllegalStateException(path + " is closed");
+            }
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package org.australis.runtime;
+
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+
+/**
+ * The real {@link Environment} of one node or client, on one thread. This class is thread-safe; the environment is for
+ * code that runs through {@link #execute} or {@link #submit}.
+ *
+ * <p>An exception that escapes a task is logged. An {@code OutOfMemoryError}, a failed fsync or a port that cannot be
+ * bound stops the loop and fails {@link #getTermination}; a node's process then exits.
+ */
+public final class ProcessEnvironment implements AutoCloseable {
+    private final NettyEventLoop loop;
+    private final Environment environment;
+    private final CompletableFuture<Void> termination;
+    private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+
+    private ProcessEnvironment(
+            ClusterConfig config, TcpTransport.Identity identity, Path dataDirectory, Runnable releaseDirectory) {
+        Clock clock = new SystemClock();
+        loop = new NettyEventLoop(identity.name(), clock);
+        FileStorage storage = new FileStorage(dataDirectory, loop, identity.name());
+        environment = new Environment(
+                clock,
+                loop,
+                new TcpTransport(loop, config, identity),
+                storage,
+                new SplittableRandom(new SecureRandom().nextLong()));
+        termination = loop.getTermination().whenComplete((_, _) -> {
+            pendingResults.forEach(this::failAsClosed);
+            storage.close();
+            releaseDirectory.run();
+        });
+        loop.start();
+    }
+
+    /** Locks a node's data directory and starts its loop. */
+    public static ProcessEnvironment startNode(ClusterConfig config, String nodeName, Path dataDirectory) {
+        var identity =
+                new TcpTransport.Identity(nodeName, config.getNode(nodeName).region(), true);
+        DirectoryLock lock = DirectoryLock.acquire(dataDirectory);
+        return new ProcessEnvironment(config, identity, dataDirectory, lock::close);
+    }
+
+    /** Starts a client's loop. Its storage is a temporary directory, which is created on first use and deleted on close. */
+    public static ProcessEnvironment startClient(ClusterConfig config, String clientName, String region) {
+        if (!config.listRegions().contains(region)) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    "the cluster has no region '" + region + "'; its regions are " + config.listRegions());
+        }
+        Path directory = Path.of(System.getProperty("java.io.tmpdir"), "australis-" + UUID.randomUUID());
+        var identity = new TcpTransport.Identity(clientName, region, false);
+        return new ProcessEnvironment(config, identity, directory, () -> Directories.deleteRecursively(directory));
+    }
+
+    public Environment getEnvironment() {
+        return environment;
+    }
+
+    public LoopStatistics getLoopStatistics() {
+        return loop.getStatistics();
+    }
+
+    public boolean isLoopThread() {
+        return loop.isLoopThread();
+    }
+
+    /** Runs a task on the loop, after the tasks that this thread has submitted. A stopped loop drops it. */
+    public void execute(Runnable task) {
+        loop.post(task);
+    }
+
+    /**
+     * Starts an operation on the loop. The result fails with what the operation throws or fails with, or with
+     * UNAVAILABLE when the loop stops. Cancelling the result cancels the operation's future, on the loop.
+     */
+    @SuppressWarnings({"FutureReturnValueIgnored", "UndefinedEquals"}) // Futures are chained and compared by identity.
+    public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> operation) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        pendingResults.add(result);
+        result.whenComplete((_, _) -> pendingResults.remove(result));
+        if (loop.getTermination().isDone()) {
+            failAsClosed(result);
+        }
+        loop.post(() -> {
+            try {
+                CompletableFuture<T> future = operation.get();
+                result.whenComplete((_, _) -> {
+                    if (result.isCancelled()) {
+                        loop.post(() -> future.cancel(false));
+                    }
+                });
+                future.whenComplete((value, error) -> {
+                    if (error == null) {
+                        result.complete(value);
+                    } else {
+                        result.completeExceptionally(error);
+                    }
+                });
+            } catch (RuntimeException | LinkageError | AssertionError | StackOverflowError error) {
+                result.completeExceptionally(error);
+            }
+        });
+        return result;
+    }
+
+    /** Computes a value on the loop. */
+    public <T> CompletableFuture<T> compute(Supplier<T> computation) {
+        return submit(() -> CompletableFuture.completedFuture(computation.get()));
+    }
+
+    /** Completes when the loop has stopped and released its sockets and files; exceptionally after a fatal error. */
+    public CompletableFuture<Void> getTermination() {
+        return termination.copy();
+    }
+
+    /** Runs the tasks submitted so far and stops the loop. Waits for that, except on the loop's own thread. */
+    @Override
+    public void close() {
+        loop.post(loop::stop);
+        if (!isLoopThread()) {
+            termination.exceptionally(_ -> null).join();
+        }
+    }
+
+    private void failAsClosed(CompletableFuture<?> result) {
+        CompletableFuture<Void> loopTermination = loop.getTermination();
+        Throwable cause = loopTermination.isCompletedExceptionally() ? loopTermination.exceptionNow() : null;
+        result.completeExceptionally(
+                cause == null
+                        ? new AustralisException(AustralisException.Code.UNAVAILABLE, "the event loop is closed")
+                        : new AustralisException(
+                                AustralisException.Code.UNAVAILABLE,
+                                "the event loop failed: " + cause.getMessage(),
+                                cause));
+    }
+}

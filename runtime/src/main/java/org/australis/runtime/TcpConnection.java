@@ -1,0 +1,151 @@
+package org.australis.runtime;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.util.Objects;
+import java.util.function.Function;
+import org.australis.core.io.Scheduler;
+import org.australis.core.io.Transport;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/** A TCP connection whose frames are a big-endian int32 length and that many bytes. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write or close to exceptionCaught.
+final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implements Transport.Connection {
+    /** How long a closed connection may keep sending its queued frames. */
+    private static final long LINGER_NANOS = 5 * Timestamps.SECOND;
+
+    private final NettyEventLoop loop;
+    private final Runnable flushTask = this::flush;
+    private @Nullable Channel channel;
+    /** Null once the connection is closed. */
+    private Transport.@Nullable Handler handler;
+
+    private boolean connected;
+    private boolean flushQueued;
+
+    TcpConnection(NettyEventLoop loop) {
+        this.loop = loop;
+    }
+
+    void setHandler(Transport.Handler newHandler) {
+        handler = newHandler;
+    }
+
+    void attach(Channel newChannel) {
+        channel = newChannel;
+        int maxLength = Integer.BYTES + Transport.MAX_FRAME_BYTES;
+        newChannel
+                .pipeline()
+                .addLast(new LengthFieldBasedFrameDecoder(maxLength, 0, Integer.BYTES, 0, Integer.BYTES), this);
+    }
+
+    /** Passes an accepted connection to {@code acceptor}, before its first frame. */
+    void accept(Function<Transport.Connection, Transport.Handler> acceptor) {
+        connected = true;
+        loop.queueNetworkEvent(() -> {
+            boolean accepted = false;
+            try {
+                Transport.Handler newHandler = acceptor.apply(this);
+                handler = connected ? newHandler : null;
+                accepted = true;
+            } finally {
+                if (!accepted) {
+                    close();
+                }
+            }
+        });
+    }
+
+    void reportConnect() {
+        loop.queueNetworkEvent(() -> {
+            if (handler != null) {
+                connected = true;
+                handler.onConnect();
+            }
+        });
+    }
+
+    void reportFailure(Throwable error) {
+        if (error instanceof OutOfMemoryError || error.getCause() instanceof OutOfMemoryError) {
+            loop.fail(error);
+        }
+        reportClose(Objects.requireNonNullElse(error.getMessage(), error.toString()));
+    }
+
+    @Override
+    public void send(byte[] frame) {
+        if (frame.length > Transport.MAX_FRAME_BYTES) {
+            throw new IllegalArgumentException(
+                    "a frame of " + frame.length + " bytes exceeds the limit of " + Transport.MAX_FRAME_BYTES);
+        }
+        if (!connected || channel == null || !channel.isActive()) {
+            return;
+        }
+        ByteBuf buffer = channel.alloc().ioBuffer(Integer.BYTES + frame.length);
+        channel.write(buffer.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+        if (!flushQueued) {
+            flushQueued = true;
+            loop.queueFlush(flushTask);
+        }
+    }
+
+    @Override
+    public void close() {
+        boolean wasConnected = connected;
+        handler = null;
+        connected = false;
+        if (channel == null) {
+            return;
+        }
+        if (wasConnected && channel.isActive()) {
+            Scheduler.Timer lingerTimer = loop.schedule(LINGER_NANOS, channel::close);
+            channel.closeFuture().addListener(_ -> lingerTimer.cancel());
+            channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        } else {
+            channel.close();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
+        byte[] frame = ByteBufUtil.getBytes(buffer);
+        loop.queueNetworkEvent(() -> {
+            if (handler != null) {
+                handler.onFrame(frame);
+            }
+        });
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        reportClose("the peer closed the connection");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        reportFailure(error);
+    }
+
+    private void reportClose(String cause) {
+        loop.queueNetworkEvent(() -> {
+            Transport.Handler closedHandler = handler;
+            connected = false;
+            close();
+            if (closedHandler != null) {
+                closedHandler.onClose(cause);
+            }
+        });
+    }
+
+    private void flush() {
+        flushQueued = false;
+        Objects.requireNonNull(channel).flush();
+    }
+}
