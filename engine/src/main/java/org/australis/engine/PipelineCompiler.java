@@ -1,13 +1,91 @@
 package org.australis.engine;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.engine.aggregate.GroupAggregateOperator;
+import org.australis.engine.aggregate.OverOperator;
+import org.australis.engine.aggregate.WindowAggregateOperator;
+import org.australis.engine.join.IntervalJoinOperator;
+import org.australis.engine.join.ReferenceJoinOperator;
+import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.rank.TopNOperator;
+import org.australis.engine.session.SessionOperator;
+import org.australis.engine.stateless.CalcOperator;
+import org.australis.engine.stateless.UnionOperator;
+import org.australis.engine.stateless.WindowAssignOperator;
 
-/** Compiles the plan of a fragment. */
-@SuppressWarnings("DoNotCallSuggester")
+/** Compiles the plan of a fragment into a graph of operators in which equal subtrees occur once. */
 public final class PipelineCompiler {
-    private PipelineCompiler() {}
+    private final PipelineOptions options;
+    private final Map<PlanNode, List<OperatorGraph.Edge>> consumersByNode = new HashMap<>();
+    private final List<OperatorGraph.Vertex> vertices = new ArrayList<>();
+    private final List<List<OperatorGraph.Edge>> consumersByPort = new ArrayList<>();
 
+    private PipelineCompiler(PipelineOptions options) {
+        this.options = options;
+    }
+
+    /**
+     * Compiles a plan.
+     *
+     * @throws AustralisException if an expression is invalid or too large, or a reference table is not in {@code options}
+     */
     public static PipelineFactory compile(PlanNode root, PipelineOptions options) {
-        throw new UnsupportedOperationException("cannot compile " + root + " with " + options);
+        PipelineCompiler compiler = new PipelineCompiler(options);
+        compiler.compileNode(root).add(OperatorGraph.Edge.OUTPUT);
+        return new OperatorGraph(compiler.vertices, compiler.consumersByPort, options.memoryQuotaBytes());
+    }
+
+    /** Adds a node after its inputs, and returns the mutable list of its consumers. */
+    private List<OperatorGraph.Edge> compileNode(PlanNode node) {
+        if (node instanceof PlanNode.Input input) {
+            while (consumersByPort.size() <= input.port()) {
+                consumersByPort.add(new ArrayList<>());
+            }
+            return consumersByPort.get(input.port());
+        }
+        List<OperatorGraph.Edge> consumers = consumersByNode.get(node);
+        if (consumers == null) {
+            List<List<OperatorGraph.Edge>> inputs =
+                    node.inputs().stream().map(this::compileNode).toList();
+            for (int port = 0; port < inputs.size(); port++) {
+                inputs.get(port).add(new OperatorGraph.Edge(vertices.size(), port));
+            }
+            consumers = new ArrayList<>();
+            consumersByNode.put(node, consumers);
+            vertices.add(new OperatorGraph.Vertex(compileOperator(node), consumers));
+        }
+        return consumers;
+    }
+
+    private Supplier<Operator> compileOperator(PlanNode node) {
+        long queryStart = options.queryStart();
+        return switch (node) {
+            case PlanNode.Calc calc -> CalcOperator.compile(calc);
+            case PlanNode.Union _, PlanNode.Input _ -> UnionOperator::new;
+            case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart);
+            case PlanNode.SessionAssign session -> () -> new SessionOperator(session, queryStart);
+            case PlanNode.WindowAggregate aggregate -> () -> new WindowAggregateOperator(aggregate, queryStart);
+            case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate, queryStart);
+            case PlanNode.TopN topN -> () -> new TopNOperator(topN, queryStart);
+            case PlanNode.Over over -> () -> new OverOperator(over, queryStart);
+            case PlanNode.IntervalJoin join -> IntervalJoinOperator.compile(join);
+            case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
+        };
+    }
+
+    private Batch getReferenceTable(String name) {
+        Batch rows = options.referenceTables().get(name);
+        if (rows == null) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND, "reference table " + name + " is not loaded");
+        }
+        return rows;
     }
 }

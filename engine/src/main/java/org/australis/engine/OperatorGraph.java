@@ -1,0 +1,42 @@
+package org.australis.engine;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.engine.operator.Operator;
+
+/**
+ * A compiled plan.
+ *
+ * @param vertices in topological order, which is also the order of their state in a checkpoint
+ * @param consumersByPort the consumers of each input port of the fragment
+ */
+record OperatorGraph(List<Vertex> vertices, List<List<Edge>> consumersByPort, long memoryQuotaBytes)
+        implements PipelineFactory {
+    record Vertex(Supplier<Operator> factory, List<Edge> consumers) {}
+
+    /** A port of the operator with index {@code vertex}, or the output of the pipeline. */
+    record Edge(int vertex, int port) {
+        static final Edge OUTPUT = new Edge(-1, 0);
+
+        boolean isOutput() {
+            return vertex < 0;
+        }
+    }
+
+    @Override
+    public OperatorPipeline create() {
+        return new OperatorPipeline(
+                this,
+                vertices.stream().map(vertex -> vertex.factory().get()).toArray(Operator[]::new),
+                Timestamps.BEGINNING);
+    }
+
+    @Override
+    public Pipeline restore(WireReader checkpoint) {
+        OperatorPipeline pipeline = create();
+        pipeline.readCheckpoint(checkpoint);
+        return pipeline;
+    }
+}

@@ -1,0 +1,153 @@
+package org.australis.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.engine.operator.Operator;
+
+/** Pushes batches through one instance of an {@link OperatorGraph}, and enforces its memory quota. */
+final class OperatorPipeline implements Pipeline {
+    /** Covers the state format of every operator. */
+    private static final int CHECKPOINT_VERSION = 1;
+
+    private static final int COLUMN_OVERHEAD_BYTES = 48;
+
+    private final OperatorGraph graph;
+    private final Operator[] operators;
+    private final List<Consumer<Batch>> outputs = new ArrayList<>();
+    private final List<Batch> pendingOutput = new ArrayList<>();
+    private long pendingOutputBytes;
+    private long lastBoundary;
+    private boolean hasAcceptedRows;
+
+    OperatorPipeline(OperatorGraph graph, Operator[] operators, long lastBoundary) {
+        this.graph = graph;
+        this.operators = operators;
+        this.lastBoundary = lastBoundary;
+        for (OperatorGraph.Vertex vertex : graph.vertices()) {
+            outputs.add(batch -> deliverBatch(batch, vertex.consumers()));
+        }
+    }
+
+    @Override
+    public void accept(int port, Batch batch) {
+        // The planner may have simplified away the part of the plan that reads a port.
+        if (!batch.isEmpty() && port < graph.consumersByPort().size()) {
+            hasAcceptedRows = true;
+            deliverBatch(batch, graph.consumersByPort().get(port));
+        }
+    }
+
+    @Override
+    public Batch advance(long boundary) {
+        if (boundary < lastBoundary || (boundary == lastBoundary && hasAcceptedRows)) {
+            throw new IllegalArgumentException("boundary " + Timestamps.format(boundary)
+                    + " does not follow the last boundary " + Timestamps.format(lastBoundary));
+        }
+        if (boundary == lastBoundary) {
+            return Batch.EMPTY;
+        }
+        for (int index = 0; index < operators.length; index++) {
+            operators[index].advance(boundary, outputs.get(index));
+        }
+        checkMemoryQuota();
+        Batch output = Batch.concatenate(pendingOutput);
+        pendingOutput.clear();
+        pendingOutputBytes = 0;
+        lastBoundary = boundary;
+        hasAcceptedRows = false;
+        return output;
+    }
+
+    /** The quota is checked after each batch on each edge, so an operator with unbounded output is stopped early. */
+    private void deliverBatch(Batch batch, List<OperatorGraph.Edge> consumers) {
+        if (batch.isEmpty()) {
+            return;
+        }
+        for (int index = 0; index < consumers.size(); index++) {
+            OperatorGraph.Edge edge = consumers.get(index);
+            if (edge.isOutput()) {
+                pendingOutput.add(batch);
+                pendingOutputBytes += batch.estimateBytes() + COLUMN_OVERHEAD_BYTES * (batch.columns().length + 1L);
+            } else {
+                operators[edge.vertex()].accept(edge.port(), batch, outputs.get(edge.vertex()));
+            }
+        }
+        checkMemoryQuota();
+    }
+
+    private void checkMemoryQuota() {
+        long stateBytes = estimateStateBytes();
+        if (stateBytes + pendingOutputBytes > graph.memoryQuotaBytes()) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the query holds " + stateBytes + " bytes of state and " + pendingOutputBytes
+                            + " bytes of pending output after boundary " + Timestamps.format(lastBoundary)
+                            + ", which exceeds its memory quota of " + graph.memoryQuotaBytes() + " bytes");
+        }
+    }
+
+    @Override
+    public Pipeline fork() {
+        checkAtBoundary("fork");
+        return new OperatorPipeline(
+                graph, Stream.of(operators).map(Operator::fork).toArray(Operator[]::new), lastBoundary);
+    }
+
+    @Override
+    public void writeCheckpoint(WireWriter writer) {
+        checkAtBoundary("writeCheckpoint");
+        writer.writeVarLong(CHECKPOINT_VERSION);
+        writer.writeVarLong(operators.length);
+        writer.writeLong(lastBoundary);
+        for (Operator operator : operators) {
+            operator.writeState(writer);
+        }
+    }
+
+    void readCheckpoint(WireReader reader) {
+        long version = reader.readVarLong();
+        if (version != CHECKPOINT_VERSION) {
+            throw reader.createError("pipeline checkpoint has version " + version + "; expected " + CHECKPOINT_VERSION);
+        }
+        long operatorCount = reader.readVarLong();
+        if (operatorCount != operators.length) {
+            throw reader.createError(
+                    "pipeline checkpoint has " + operatorCount + " operators; the plan has " + operators.length);
+        }
+        lastBoundary = reader.readLong();
+        for (Operator operator : operators) {
+            operator.readState(reader);
+        }
+    }
+
+    private void checkAtBoundary(String methodName) {
+        if (hasAcceptedRows) {
+            throw new IllegalStateException(methodName + " was called between accept and advance");
+        }
+    }
+
+    @Override
+    public long estimateStateBytes() {
+        long total = 0;
+        for (Operator operator : operators) {
+            total += operator.estimateStateBytes();
+        }
+        return total;
+    }
+
+    @Override
+    public long getErrorCount() {
+        long total = 0;
+        for (Operator operator : operators) {
+            total += operator.getErrorCount();
+        }
+        return total;
+    }
+}

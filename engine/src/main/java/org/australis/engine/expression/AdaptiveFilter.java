@@ -1,0 +1,103 @@
+package org.australis.engine.expression;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.australis.core.batch.Batch;
+
+/**
+ * Evaluates a condition one conjunct at a time, each on the rows that the earlier ones kept. From the observed pass
+ * rates it chooses the order of the conjuncts, and for each a loop with or without a branch. Neither choice changes the
+ * selected rows. A filter belongs to one operator.
+ */
+public final class AdaptiveFilter {
+    private static final int ADAPTATION_INTERVAL_ROWS = 1 << 14;
+
+    /** A branch is cheaper if one outcome is rarer than this; see journal/expression-code-generation.md. */
+    private static final double PREDICTABLE_RATE = 0.04;
+
+    private static final int[] NO_ROWS = {};
+    private static final Comparator<Step> STEP_ORDER = Comparator.comparingDouble(Step::computeRank);
+
+    private final Step[] steps;
+    private final FailureListener failures;
+    private long rowsUntilAdaptation = ADAPTATION_INTERVAL_ROWS / 16;
+
+    private static final class Step {
+        private final CompiledCondition.Conjunct conjunct;
+        private long inputCount;
+        private long passCount;
+        private boolean isBranchFree;
+
+        Step(CompiledCondition.Conjunct conjunct) {
+            this.conjunct = conjunct;
+        }
+
+        double estimatePassRate() {
+            return (passCount + 1.0) / (inputCount + 2.0);
+        }
+
+        /** Returns the cost per rejected row. The other tiers tie, so a stable sort keeps their order. */
+        double computeRank() {
+            return conjunct.tier() == CompiledCondition.Tier.REORDERABLE
+                    ? conjunct.cost() / (1 - estimatePassRate())
+                    : Double.POSITIVE_INFINITY;
+        }
+    }
+
+    AdaptiveFilter(List<CompiledCondition.Conjunct> conjuncts, FailureListener failures) {
+        this.steps = conjuncts.stream().map(Step::new).toArray(Step[]::new);
+        this.failures = failures;
+    }
+
+    /** Writes the rows in {@code [from, to)} that satisfy the predicate to {@code rows}, and returns their count. */
+    public int selectRows(Batch batch, int from, int to, int[] rows) {
+        return applySteps(Kernel.Loop.RANGE, batch, batch, from, to, new RowPairs(rows, NO_ROWS));
+    }
+
+    /** Keeps those of the first {@code count} pairs that satisfy the condition, in order, and returns their count. */
+    public int selectPairs(Batch left, Batch right, RowPairs pairs, int count) {
+        return applySteps(Kernel.Loop.PAIRS, left, right, 0, count, pairs);
+    }
+
+    private int applySteps(Kernel.Loop firstLoop, Batch left, Batch right, int from, int to, RowPairs rows) {
+        Kernel.Loop loop = firstLoop;
+        int start = from;
+        int count = to - from;
+        for (int index = 0; index < steps.length && count > 0; index++) {
+            Step step = steps[index];
+            step.inputCount += count;
+            count = step.conjunct
+                    .term()
+                    .filter(
+                            loop,
+                            step.isBranchFree,
+                            left.columns(),
+                            right.columns(),
+                            start,
+                            start + count,
+                            rows,
+                            failures);
+            step.passCount += count;
+            start = 0;
+            loop = loop == Kernel.Loop.RANGE ? Kernel.Loop.SELECTION : loop;
+        }
+        rowsUntilAdaptation -= to - from;
+        if (rowsUntilAdaptation <= 0) {
+            adaptToPassRates();
+        }
+        return count;
+    }
+
+    private void adaptToPassRates() {
+        rowsUntilAdaptation = ADAPTATION_INTERVAL_ROWS;
+        Arrays.sort(steps, STEP_ORDER);
+        for (Step step : steps) {
+            double passRate = step.estimatePassRate();
+            step.isBranchFree =
+                    step.conjunct.hasBranchFreeForm() && Math.min(passRate, 1 - passRate) > PREDICTABLE_RATE;
+            step.inputCount -= step.inputCount / 4;
+            step.passCount -= step.passCount / 4;
+        }
+    }
+}

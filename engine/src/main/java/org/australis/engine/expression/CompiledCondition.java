@@ -1,0 +1,123 @@
+package org.australis.engine.expression;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.PhysicalType;
+import org.australis.engine.expression.function.Astronomy;
+import org.australis.engine.expression.function.LikePattern;
+import org.australis.engine.expression.function.TextFunctions;
+import org.australis.engine.expression.function.TimestampField;
+import org.australis.engine.expression.function.Transcendentals;
+import org.australis.engine.plan.Expression;
+import org.jspecify.annotations.Nullable;
+
+/** A predicate or join condition, split into conjuncts that each have a loop. It is thread-safe. */
+public final class CompiledCondition {
+    private static final List<Class<?>> EXPENSIVE_FUNCTIONS = List.of(
+            StrictMath.class,
+            Transcendentals.class,
+            Astronomy.class,
+            TextFunctions.class,
+            LikePattern.class,
+            TimestampField.class);
+
+    /** The groups of conjuncts, in evaluation order. */
+    enum Tier {
+        /** Cheap and unable to fail, so a filter may reorder them. */
+        REORDERABLE,
+        /** These follow their guards, so {@code x <> 0 AND 1 / x > y} counts no error. */
+        FALLIBLE,
+        EXPENSIVE
+    }
+
+    /**
+     * One operand of the outermost AND.
+     *
+     * @param cost the number of operations and operands
+     */
+    record Conjunct(BoundTerm term, Tier tier, long cost, boolean hasBranchFreeForm) {}
+
+    private final List<Conjunct> conjuncts;
+
+    private CompiledCondition(List<Conjunct> conjuncts) {
+        this.conjuncts = conjuncts;
+    }
+
+    public static CompiledCondition compilePredicate(Expression predicate) {
+        return compileJoinCondition(List.of(predicate), Integer.MAX_VALUE);
+    }
+
+    /** Compiles the conjunction of {@code conditions}, in which the right columns follow the left ones. */
+    public static CompiledCondition compileJoinCondition(List<Expression> conditions, int leftColumnCount) {
+        ExpressionLowering lowering = new ExpressionLowering(leftColumnCount);
+        List<Conjunct> conjuncts = new ArrayList<>();
+        for (Expression condition : conditions) {
+            addConjuncts(CastLowering.coerce(lowering.lowerExpression(condition), DataType.BOOLEAN), conjuncts);
+        }
+        conjuncts.sort(Comparator.comparing(Conjunct::tier));
+        return new CompiledCondition(conjuncts);
+    }
+
+    public AdaptiveFilter createFilter(FailureListener failures) {
+        return new AdaptiveFilter(conjuncts, failures);
+    }
+
+    private static void addConjuncts(Term term, List<Conjunct> conjuncts) {
+        if (term instanceof Term.Control control && control.kind() == Term.Control.Kind.AND) {
+            control.arguments().forEach(argument -> addConjuncts(argument, conjuncts));
+            return;
+        }
+        conjuncts.add(createConjunct(term));
+        Term band = deriveDeclinationBand(term);
+        if (band != null) {
+            conjuncts.add(createConjunct(band));
+        }
+    }
+
+    /** Returns a cheap necessary condition for {@code ANGULAR_SEPARATION(...) < radius}, or null for any other term. */
+    private static @Nullable Term deriveDeclinationBand(Term term) {
+        if (!(isCallOf(term, "isLess") || isCallOf(term, "isLessOrEqual"))
+                || !isCallOf(term.arguments().getFirst(), "computeSeparation")) {
+            return null;
+        }
+        List<Term> coordinates = term.arguments().getFirst().arguments();
+        Term band = Terms.createCall(
+                Astronomy.class,
+                "isWithinBand",
+                coordinates.get(1),
+                coordinates.get(3),
+                term.arguments().get(1));
+        return classifyTerm(band) == Tier.REORDERABLE ? band : null;
+    }
+
+    private static Conjunct createConjunct(Term term) {
+        return new Conjunct(
+                new BoundTerm(term, PhysicalType.INT),
+                classifyTerm(term),
+                term.streamTerms().count(),
+                KernelGenerator.findBranchFreeMethod(term) != null);
+    }
+
+    private static Tier classifyTerm(Term term) {
+        return term.streamTerms()
+                .map(CompiledCondition::classifyOperation)
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    private static Tier classifyOperation(Term term) {
+        if (!(term instanceof Term.Invoke call) || isCallOf(term, "isWithinBand")) {
+            return Tier.REORDERABLE;
+        }
+        if (EXPENSIVE_FUNCTIONS.contains(call.method().getDeclaringClass())) {
+            return Tier.EXPENSIVE;
+        }
+        return call.canFail() ? Tier.FALLIBLE : Tier.REORDERABLE;
+    }
+
+    private static boolean isCallOf(Term term, String methodName) {
+        return term instanceof Term.Invoke call && call.method().getName().equals(methodName);
+    }
+}

@@ -1,0 +1,33 @@
+package org.australis.engine.expression;
+
+import java.util.stream.IntStream;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.PhysicalType;
+import org.australis.engine.plan.Expression;
+import org.jspecify.annotations.Nullable;
+
+/** Computes one expression for every row of a batch. It is thread-safe. */
+public final class CompiledProjection {
+    private final Term term;
+
+    /** Null for a plain column reference, whose column is passed through. */
+    private final @Nullable BoundTerm boundTerm;
+
+    public CompiledProjection(Expression expression) {
+        term = new ExpressionLowering(Integer.MAX_VALUE)
+                .lowerExpression(expression)
+                .term();
+        PhysicalType storage = expression.type().physicalType();
+        boolean isPassThrough = term instanceof Term.Input input && input.storage() == storage;
+        boundTerm = isPassThrough ? null : new BoundTerm(term, storage);
+    }
+
+    /** Returns the indexes of the columns that the expression reads. */
+    public IntStream streamInputColumns() {
+        return term.streamTerms().filter(Term.Input.class::isInstance).mapToInt(input -> ((Term.Input) input).index());
+    }
+
+    public Column evaluate(Column[] input, int rowCount, FailureListener failures) {
+        return boundTerm == null ? input[((Term.Input) term).index()] : boundTerm.project(input, rowCount, failures);
+    }
+}

@@ -1,0 +1,56 @@
+package org.australis.engine.expression.function;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** A VARCHAR or BINARY value: a view of {@code data[from..to)}. The JIT compiler removes most allocations of it. */
+public record Text(byte[] data, int from, int to) {
+    private static final int MAX_COLUMN_BYTES = 32 << 20;
+
+    public static Text encode(String value) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        return new Text(bytes, 0, bytes.length);
+    }
+
+    public static Text read(Column.Bytes column, int row) {
+        return new Text(column.data(), column.offsets()[row], column.offsets()[row + 1]);
+    }
+
+    /** Appends a value to the output of a projection, and refuses a column that could exhaust the heap. */
+    public static void append(ColumnBuilder builder, Text value) {
+        long columnBytes = (long) ((Column.Bytes) builder.build()).offsets()[builder.size()] + value.length();
+        if (columnBytes > MAX_COLUMN_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "an expression produced more than " + MAX_COLUMN_BYTES + " bytes of text for one batch");
+        }
+        builder.appendBytes(value.data, value.from, value.length());
+    }
+
+    int length() {
+        return to - from;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Text text && Arrays.equals(data, from, to, text.data, text.from, text.to);
+    }
+
+    @Override
+    public int hashCode() {
+        int hash = 1;
+        for (int index = from; index < to; index++) {
+            hash = 31 * hash + data[index];
+        }
+        return hash;
+    }
+
+    @Override
+    public String toString() {
+        return new String(data, from, length(), StandardCharsets.UTF_8);
+    }
+}

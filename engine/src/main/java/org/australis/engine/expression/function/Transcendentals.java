@@ -1,0 +1,29 @@
+package org.australis.engine.expression.function;
+
+/** The {@link StrictMath} functions that have a restricted domain. Generated code calls the others directly. */
+public final class Transcendentals {
+    private Transcendentals() {}
+
+    public static double computeLn(double value) throws EvaluationException {
+        return StrictMath.log(checkDomain("LN", value, value <= 0));
+    }
+
+    public static double computeLog10(double value) throws EvaluationException {
+        return StrictMath.log10(checkDomain("LOG10", value, value <= 0));
+    }
+
+    public static double computeAsin(double value) throws EvaluationException {
+        return StrictMath.asin(checkDomain("ASIN", value, Math.abs(value) > 1));
+    }
+
+    public static double computeAcos(double value) throws EvaluationException {
+        return StrictMath.acos(checkDomain("ACOS", value, Math.abs(value) > 1));
+    }
+
+    private static double checkDomain(String function, double value, boolean isOutside) throws EvaluationException {
+        if (isOutside) {
+            throw new EvaluationException(value + " is outside the domain of " + function);
+        }
+        return value;
+    }
+}

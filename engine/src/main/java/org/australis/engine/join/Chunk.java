@@ -1,0 +1,165 @@
+package org.australis.engine.join;
+
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+
+/**
+ * Immutable rows, sorted by the hash bucket of their keys and then by their time column. The candidates for one probe are
+ * therefore a contiguous range. Without keys there is one bucket. Rows with a NULL key or time match nothing, and follow
+ * the last bucket.
+ */
+final class Chunk {
+    /** The exchange partitions rows by the same hash, so the buckets use bits from its middle. */
+    private static final int BUCKET_SHIFT = 20;
+
+    private static final int OBJECT_OVERHEAD_BYTES = 64;
+
+    final Batch rows;
+    final long[] times;
+    final int[] hashes;
+    final long minTime;
+    final long maxTime;
+
+    /** The smallest result time minus time column value of any row. */
+    final long minResultOffset;
+
+    /** The count of the leading rows that have no NULL key or time. */
+    final int matchableCount;
+
+    private final int[] bucketOffsets;
+    private final int bucketMask;
+
+    /**
+     * Indexes a non-empty batch.
+     *
+     * @param timeColumn -1 to give every row the time 0
+     */
+    Chunk(Batch batch, List<Integer> keys, int timeColumn) {
+        int rowCount = batch.rowCount();
+        int bucketCount = keys.isEmpty() ? 1 : 2 * Integer.highestOneBit(rowCount);
+        bucketMask = bucketCount - 1;
+        long[] keyHashes = RowHash.hashKeys(batch, keys);
+        int[] buckets = new int[rowCount];
+        for (int row = 0; row < rowCount; row++) {
+            buckets[row] = (int) (keyHashes[row] >>> BUCKET_SHIFT) & bucketMask;
+        }
+        for (int key : keys) {
+            moveNullsToBucket(batch.getColumn(key), buckets, bucketCount);
+        }
+        if (timeColumn >= 0) {
+            moveNullsToBucket(batch.getColumn(timeColumn), buckets, bucketCount);
+        }
+        bucketOffsets = new int[bucketCount + 1];
+        int[] order = sortByBucket(buckets, bucketOffsets);
+        matchableCount = bucketOffsets[bucketCount];
+        if (timeColumn >= 0) {
+            sortBucketsByTime(order, buckets, batch.getLongs(timeColumn));
+        }
+        rows = batch.gather(order, rowCount);
+        times = timeColumn >= 0 ? rows.getLongs(timeColumn) : new long[rowCount];
+        hashes = new int[rowCount];
+        long minimum = Timestamps.END;
+        long maximum = Timestamps.BEGINNING;
+        long minOffset = Timestamps.END;
+        for (int row = 0; row < rowCount; row++) {
+            hashes[row] = (int) (keyHashes[order[row]] >>> BUCKET_SHIFT);
+            minimum = Math.min(minimum, times[row]);
+            maximum = Math.max(maximum, times[row]);
+            minOffset = Math.min(minOffset, rows.times()[row] - times[row]);
+        }
+        minTime = minimum;
+        maxTime = maximum;
+        minResultOffset = minOffset;
+    }
+
+    int getRowCount() {
+        return rows.rowCount();
+    }
+
+    int getBucketStart(int hash) {
+        return bucketOffsets[hash & bucketMask];
+    }
+
+    int getBucketEnd(int hash) {
+        return bucketOffsets[(hash & bucketMask) + 1];
+    }
+
+    /** Returns the first row in {@code [from, to)}, a part of one bucket, whose time is after {@code time}, or {@code to}. */
+    int findFirstRowAfter(long time, int from, int to) {
+        if (time < minTime) {
+            return from;
+        }
+        int low = time >= maxTime ? to : from;
+        int high = to;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (times[middle] <= time) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the indexes of the rows that satisfy {@code predicate}, in ascending order. */
+    int[] selectRows(IntPredicate predicate) {
+        int[] selected = new int[getRowCount()];
+        int count = 0;
+        for (int row = 0; row < selected.length; row++) {
+            if (predicate.test(row)) {
+                selected[count++] = row;
+            }
+        }
+        return count == selected.length ? selected : Arrays.copyOf(selected, count);
+    }
+
+    long estimateBytes() {
+        return rows.estimateBytes()
+                + (long) Integer.BYTES * (hashes.length + bucketOffsets.length)
+                + OBJECT_OVERHEAD_BYTES * (rows.columns().length + 3L);
+    }
+
+    private static void moveNullsToBucket(Column column, int[] buckets, int bucket) {
+        boolean[] nulls = column.nulls();
+        for (int row = 0; nulls != null && row < buckets.length; row++) {
+            buckets[row] = nulls[row] ? bucket : buckets[row];
+        }
+    }
+
+    /** A stable counting sort. It leaves the start of each bucket in {@code offsets}. */
+    private static int[] sortByBucket(int[] buckets, int[] offsets) {
+        for (int bucket : buckets) {
+            offsets[bucket]++;
+        }
+        int total = 0;
+        for (int bucket = 0; bucket < offsets.length; bucket++) {
+            total += offsets[bucket];
+            offsets[bucket] = total;
+        }
+        int[] order = new int[buckets.length];
+        for (int row = buckets.length - 1; row >= 0; row--) {
+            order[--offsets[buckets[row]]] = row;
+        }
+        return order;
+    }
+
+    /** Merged chunks are usually in time order already, so only a bucket with an inversion is sorted. */
+    private void sortBucketsByTime(int[] order, int[] buckets, long[] inputTimes) {
+        int index = 1;
+        while (index < matchableCount) {
+            int bucket = buckets[order[index]];
+            if (bucket == buckets[order[index - 1]] && inputTimes[order[index]] < inputTimes[order[index - 1]]) {
+                LongArrays.quickSortIndirect(order, inputTimes, bucketOffsets[bucket], bucketOffsets[bucket + 1]);
+                index = bucketOffsets[bucket + 1];
+            }
+            index++;
+        }
+    }
+}

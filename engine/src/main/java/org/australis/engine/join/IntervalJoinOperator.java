@@ -1,0 +1,186 @@
+package org.australis.engine.join;
+
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.engine.expression.CompiledCondition;
+import org.australis.engine.expression.ErrorCounter;
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes {@link PlanNode.IntervalJoin} at each boundary. Port 0 is the left input.
+ *
+ * <p>No row has a mutable "matched" flag. An ANTI or LEFT join probes for a left row once, when its last possible partner
+ * has arrived, and retains right rows until then. A SEMI join removes a left row when it emits it.
+ */
+public final class IntervalJoinOperator implements Operator {
+    private final Program program;
+    private final PlanNode.IntervalJoin node;
+    private final ErrorCounter errors = new ErrorCounter();
+    private final ChunkMatcher matcher;
+    private final JoinSide left;
+    private final JoinSide right;
+    private long previousBoundary = Timestamps.BEGINNING;
+
+    /**
+     * What the operators of one node share.
+     *
+     * @param leftRetention how long after a left row's time the result time of a partner can be
+     * @param rightRetention how long after a right row's time a left row can still probe for it
+     */
+    private record Program(
+            PlanNode.IntervalJoin node,
+            Schema schema,
+            JoinCondition condition,
+            long leftRetention,
+            long rightRetention) {}
+
+    private IntervalJoinOperator(Program program) {
+        this.program = program;
+        node = program.node();
+        matcher = new ChunkMatcher(program.condition(), errors);
+        left = new JoinSide(node.leftKeys(), node.leftTime().index());
+        right = new JoinSide(node.rightKeys(), node.rightTime().index());
+    }
+
+    /** Compiles the node's condition once for all the operators that the result creates. */
+    public static Supplier<Operator> compile(PlanNode.IntervalJoin node) {
+        CompiledCondition predicate = JoinCondition.compilePredicate(
+                node.left().schema(), node.leftKeys(), node.right().schema(), node.rightKeys(), node.condition());
+        long leftRetention = Timestamps.add(node.upper(), node.rightTime().maxOffset());
+        long probeDelay = emitsUnmatchedRows(node.type())
+                ? Math.max(node.leftTime().maxOffset(), leftRetention)
+                : node.leftTime().maxOffset();
+        Program program = new Program(
+                node,
+                node.schema(),
+                new JoinCondition(predicate, node.lower(), node.upper()),
+                leftRetention,
+                Timestamps.subtract(probeDelay, node.lower()));
+        return () -> new IntervalJoinOperator(program);
+    }
+
+    @Override
+    public void accept(int port, Batch batch, Consumer<Batch> output) {
+        (port == 0 ? left : right).addPendingRows(batch);
+    }
+
+    @Override
+    public void advance(long boundary, Consumer<Batch> output) {
+        int oldLeftCount = left.getChunkCount();
+        int oldRightCount = right.getChunkCount();
+        Chunk newLeft = left.indexPendingRows();
+        Chunk newRight = right.indexPendingRows();
+        if (node.type() == JoinType.INNER || node.type() == JoinType.LEFT) {
+            for (int index = 0; newLeft != null && index < right.getChunkCount(); index++) {
+                matcher.emitPairs(newLeft, right.getChunk(index), output);
+            }
+            for (int index = 0; newRight != null && index < oldLeftCount; index++) {
+                matcher.emitPairs(left.getChunk(index), newRight, output);
+            }
+        } else if (node.type() == JoinType.SEMI) {
+            left.retainRows(chunk -> emitMatchedRows(chunk, chunk.equals(newLeft) ? 0 : oldRightCount, output));
+        }
+        for (int index = 0; emitsUnmatchedRows(node.type()) && index < left.getChunkCount(); index++) {
+            emitUnmatchedRows(left.getChunk(index), boundary, output);
+        }
+        left.compact(boundary, program.leftRetention());
+        right.compact(boundary, program.rightRetention());
+        previousBoundary = boundary;
+    }
+
+    /** Emits the rows that have a partner from {@code firstRightChunk} on, and returns the others; null means all rows. */
+    private int @Nullable [] emitMatchedRows(Chunk chunk, int firstRightChunk, Consumer<Batch> output) {
+        if (firstRightChunk == right.getChunkCount()) {
+            return null;
+        }
+        long[] matchTimes = findMatchTimes(chunk, chunk.selectRows(_ -> true), firstRightChunk);
+        int[] matched = chunk.selectRows(row -> matchTimes[row] != Timestamps.END);
+        JoinOutput.emitLeftRows(chunk.rows, matched, row -> matchTimes[row], program.schema(), output);
+        return matched.length == 0 ? null : chunk.selectRows(row -> matchTimes[row] == Timestamps.END);
+    }
+
+    private void emitUnmatchedRows(Chunk chunk, long boundary, Consumer<Batch> output) {
+        if (computeDeadline(chunk.minTime) >= boundary) {
+            return;
+        }
+        int[] dueRows = chunk.selectRows(row -> {
+            long resultTime = computeUnmatchedTime(chunk, row);
+            return resultTime >= previousBoundary && resultTime < boundary;
+        });
+        if (dueRows.length > 0) {
+            long[] matchTimes = findMatchTimes(chunk, dueRows, 0);
+            int[] unmatched = IntStream.of(dueRows)
+                    .filter(row -> matchTimes[row] == Timestamps.END)
+                    .toArray();
+            JoinOutput.emitLeftRows(
+                    chunk.rows, unmatched, row -> computeUnmatchedTime(chunk, row), program.schema(), output);
+        }
+    }
+
+    private long[] findMatchTimes(Chunk chunk, int[] rows, int firstRightChunk) {
+        long[] matchTimes = BatchChunks.repeatTime(Timestamps.END, chunk.getRowCount());
+        for (int index = firstRightChunk; index < right.getChunkCount(); index++) {
+            matcher.findMatches(chunk, rows, right.getChunk(index), matchTimes, node.type() == JoinType.SEMI);
+        }
+        return matchTimes;
+    }
+
+    private long computeUnmatchedTime(Chunk chunk, int row) {
+        return Math.max(chunk.rows.times()[row], computeDeadline(chunk.times[row]));
+    }
+
+    /** Returns the latest result time of a partner. It is below END, so that closing the input emits every row. */
+    private long computeDeadline(long leftTime) {
+        return Math.min(Timestamps.add(leftTime, program.leftRetention()), Timestamps.END - 1);
+    }
+
+    private static boolean emitsUnmatchedRows(JoinType type) {
+        return type == JoinType.LEFT || type == JoinType.ANTI;
+    }
+
+    @Override
+    public Operator fork() {
+        IntervalJoinOperator copy = new IntervalJoinOperator(program);
+        copy.previousBoundary = previousBoundary;
+        copy.errors.setCount(errors.getCount());
+        copy.left.copyFrom(left);
+        copy.right.copyFrom(right);
+        return copy;
+    }
+
+    @Override
+    public void writeState(WireWriter writer) {
+        writer.writeLong(previousBoundary);
+        writer.writeVarLong(errors.getCount());
+        left.writeState(writer);
+        right.writeState(writer);
+    }
+
+    @Override
+    public void readState(WireReader reader) {
+        previousBoundary = reader.readLong();
+        errors.setCount(reader.readVarLong());
+        left.readState(reader);
+        right.readState(reader);
+    }
+
+    @Override
+    public long estimateStateBytes() {
+        return left.estimateBytes() + right.estimateBytes();
+    }
+
+    @Override
+    public long getErrorCount() {
+        return errors.getCount();
+    }
+}

@@ -1,0 +1,58 @@
+package org.australis.engine.join;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.expression.CompiledCondition;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.ScalarFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What makes two rows a pair.
+ *
+ * @param predicate the equality of the keys, which resolves hash collisions, and the join's other conditions
+ * @param lower the smallest right time minus left time
+ * @param upper the largest right time minus left time
+ */
+record JoinCondition(CompiledCondition predicate, long lower, long upper) {
+    static CompiledCondition compilePredicate(
+            Schema left,
+            List<Integer> leftKeys,
+            Schema right,
+            List<Integer> rightKeys,
+            @Nullable Expression condition) {
+        List<Expression> conjuncts = new ArrayList<>();
+        if (condition != null) {
+            conjuncts.add(condition);
+        }
+        for (int index = 0; index < leftKeys.size(); index++) {
+            DataType leftType = left.getType(leftKeys.get(index));
+            DataType rightType = right.getType(rightKeys.get(index));
+            if ((leftType.physicalType() == PhysicalType.DOUBLE) != (rightType.physicalType() == PhysicalType.DOUBLE)
+                    || (leftType.physicalType() == PhysicalType.BYTES)
+                            != (rightType.physicalType() == PhysicalType.BYTES)
+                    || leftType.scale() != rightType.scale()) {
+                throw AustralisException.invalid("join key " + index + " has the types " + leftType + " and "
+                        + rightType + ", whose equal values have different hashes");
+            }
+            conjuncts.add(new Expression.Call(
+                    ScalarFunction.EQUAL,
+                    List.of(
+                            new Expression.ColumnReference(leftKeys.get(index), leftType),
+                            new Expression.ColumnReference(left.size() + rightKeys.get(index), rightType)),
+                    DataType.BOOLEAN));
+        }
+        return CompiledCondition.compileJoinCondition(conjuncts, left.size());
+    }
+
+    /** Returns whether the time ranges of the chunks admit a pair. */
+    boolean canOverlap(Chunk left, Chunk right) {
+        return right.minTime <= Timestamps.add(left.maxTime, upper)
+                && right.maxTime >= Timestamps.add(left.minTime, lower);
+    }
+}

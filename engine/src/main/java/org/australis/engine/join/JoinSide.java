@@ -1,0 +1,151 @@
+package org.australis.engine.join;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.engine.state.BatchChunks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The retained rows of one input of an interval join. Each boundary adds one chunk. Runs of chunks of one level are merged
+ * into a chunk of the next level, so a probe visits a number of chunks that is logarithmic in the boundaries per interval.
+ */
+final class JoinSide {
+    private static final int MERGE_FAN_IN = 4;
+
+    /** Bounds the time of one merge to a few milliseconds. */
+    private static final int MAX_MERGED_ROW_COUNT = 1 << 16;
+
+    private static final int MAX_LEVEL = 16;
+
+    private final List<Integer> keys;
+    private final int timeColumn;
+    private final List<Batch> pendingBatches = new ArrayList<>();
+    private List<Entry> entries = new ArrayList<>();
+    private long pendingBytes;
+    private long chunkBytes;
+
+    private record Entry(Chunk chunk, int level) {}
+
+    JoinSide(List<Integer> keys, int timeColumn) {
+        this.keys = keys;
+        this.timeColumn = timeColumn;
+    }
+
+    void addPendingRows(Batch batch) {
+        pendingBatches.add(batch);
+        pendingBytes += batch.estimateBytes();
+    }
+
+    /** Moves the rows accepted since the last call into a new last chunk, and returns it; null if there are none. */
+    @Nullable
+    Chunk indexPendingRows() {
+        if (pendingBatches.isEmpty()) {
+            return null;
+        }
+        Batch batch = Batch.concatenate(pendingBatches);
+        pendingBatches.clear();
+        pendingBytes = 0;
+        addChunk(new Chunk(batch, keys, timeColumn), 0);
+        return entries.getLast().chunk();
+    }
+
+    int getChunkCount() {
+        return entries.size();
+    }
+
+    Chunk getChunk(int index) {
+        return entries.get(index).chunk();
+    }
+
+    /** Replaces each chunk by the rows that {@code selector} returns for it, where null stands for all rows. */
+    void retainRows(Function<Chunk, int @Nullable []> selector) {
+        List<Entry> previous = entries;
+        entries = new ArrayList<>(previous.size() + 1);
+        chunkBytes = 0;
+        for (Entry entry : previous) {
+            int[] rows = selector.apply(entry.chunk());
+            if (rows == null || rows.length == entry.chunk().getRowCount()) {
+                addChunk(entry.chunk(), entry.level());
+            } else if (rows.length > 0) {
+                addChunk(new Chunk(entry.chunk().rows.gather(rows, rows.length), keys, timeColumn), entry.level());
+            }
+        }
+    }
+
+    /**
+     * Drops the rows more than {@code retention} before {@code boundary}, and merges chunks. A partly expired chunk is
+     * copied only when it reaches back twice as far, so memory is at most that of two intervals.
+     */
+    void compact(long boundary, long retention) {
+        long minLiveTime = Timestamps.subtract(boundary, retention);
+        long minKeptTime = Timestamps.subtract(minLiveTime, Math.max(retention, 0));
+        retainRows(chunk -> {
+            if (chunk.maxTime < minLiveTime || boundary == Timestamps.END) {
+                return new int[0];
+            }
+            return chunk.minTime < minKeptTime ? chunk.selectRows(row -> chunk.times[row] >= minLiveTime) : null;
+        });
+        while (canMergeLastChunks()) {
+            mergeLastChunks();
+        }
+    }
+
+    void copyFrom(JoinSide other) {
+        entries = new ArrayList<>(other.entries);
+        chunkBytes = other.chunkBytes;
+    }
+
+    void writeState(WireWriter writer) {
+        writer.writeList(entries, (target, entry) -> {
+            target.writeVarLong(entry.level());
+            BatchChunks.writeBatch(target, entry.chunk().rows);
+        });
+    }
+
+    void readState(WireReader reader) {
+        for (int count = reader.readCount(reader.remaining()); count > 0; count--) {
+            int level = reader.readCount(MAX_LEVEL);
+            addChunk(new Chunk(BatchChunks.readBatch(reader), keys, timeColumn), level);
+        }
+    }
+
+    long estimateBytes() {
+        return pendingBytes + chunkBytes;
+    }
+
+    private void addChunk(Chunk chunk, int level) {
+        entries.add(new Entry(chunk, level));
+        chunkBytes += chunk.estimateBytes();
+    }
+
+    private boolean canMergeLastChunks() {
+        if (entries.size() < MERGE_FAN_IN) {
+            return false;
+        }
+        long rowCount = 0;
+        for (int index = entries.size() - MERGE_FAN_IN; index < entries.size(); index++) {
+            if (entries.get(index).level() != entries.getLast().level()) {
+                return false;
+            }
+            rowCount += getChunk(index).getRowCount();
+        }
+        return rowCount <= MAX_MERGED_ROW_COUNT;
+    }
+
+    private void mergeLastChunks() {
+        int level = Math.min(entries.getLast().level() + 1, MAX_LEVEL);
+        List<Entry> merged = entries.subList(entries.size() - MERGE_FAN_IN, entries.size());
+        List<Batch> batches = new ArrayList<>();
+        for (Entry entry : merged) {
+            batches.add(entry.chunk().rows);
+            chunkBytes -= entry.chunk().estimateBytes();
+        }
+        merged.clear();
+        addChunk(new Chunk(Batch.concatenate(batches), keys, timeColumn), level);
+    }
+}

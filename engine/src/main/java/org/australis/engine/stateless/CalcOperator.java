@@ -1,0 +1,112 @@
+package org.australis.engine.stateless;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.engine.expression.AdaptiveFilter;
+import org.australis.engine.expression.CompiledCondition;
+import org.australis.engine.expression.CompiledProjection;
+import org.australis.engine.expression.ErrorCounter;
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.PlanNode;
+import org.jspecify.annotations.Nullable;
+
+/** Executes {@link PlanNode.Calc}. It copies only the selected rows of the columns that a projection reads. */
+public final class CalcOperator implements StatelessOperator {
+    /** The selection vector and the columns of this many rows stay in the CPU cache between conjuncts. */
+    private static final int BLOCK_ROW_COUNT = 4096;
+
+    private final Program program;
+    private final ErrorCounter errors = new ErrorCounter();
+    private final @Nullable AdaptiveFilter filter;
+    private int[] selectedRows = {};
+
+    private record Program(
+            @Nullable CompiledCondition predicate, List<CompiledProjection> projections, int[] inputColumns) {}
+
+    private CalcOperator(Program program) {
+        this.program = program;
+        this.filter = program.predicate() == null ? null : program.predicate().createFilter(errors);
+    }
+
+    /** Compiles the node's expressions once for all the operators that the result creates. */
+    public static Supplier<Operator> compile(PlanNode.Calc node) {
+        Expression predicate = node.predicate();
+        List<CompiledProjection> projections =
+                node.projections().stream().map(CompiledProjection::new).toList();
+        Program program = new Program(
+                predicate == null ? null : CompiledCondition.compilePredicate(predicate),
+                projections,
+                projections.stream()
+                        .flatMapToInt(CompiledProjection::streamInputColumns)
+                        .distinct()
+                        .toArray());
+        return () -> new CalcOperator(program);
+    }
+
+    @Override
+    public void accept(int port, Batch batch, Consumer<Batch> output) {
+        int rowCount = batch.rowCount();
+        if (filter == null) {
+            output.accept(projectRows(rowCount, batch.times(), batch.columns()));
+            return;
+        }
+        if (selectedRows.length < Math.min(rowCount, BLOCK_ROW_COUNT)) {
+            selectedRows = new int[Math.min(2 * rowCount, BLOCK_ROW_COUNT)];
+        }
+        for (int from = 0; from < rowCount; from += BLOCK_ROW_COUNT) {
+            int count = filter.selectRows(batch, from, Math.min(rowCount, from + BLOCK_ROW_COUNT), selectedRows);
+            if (count == rowCount) {
+                output.accept(projectRows(rowCount, batch.times(), batch.columns()));
+            } else if (count > 0) {
+                output.accept(projectSelectedRows(batch, count));
+            }
+        }
+    }
+
+    private Batch projectSelectedRows(Batch batch, int count) {
+        Column.Longs times = new Column.Longs(batch.times(), null).gather(selectedRows, count);
+        int timeColumn = batch.findTimeColumn();
+        Column[] columns = batch.columns().clone();
+        for (int index : program.inputColumns()) {
+            boolean isTimes = index == timeColumn && columns[index].nulls() == null;
+            columns[index] = isTimes ? times : columns[index].gather(selectedRows, count);
+        }
+        return projectRows(count, times.values(), columns);
+    }
+
+    private Batch projectRows(int rowCount, long[] times, Column[] input) {
+        Column[] columns = new Column[program.projections().size()];
+        for (int index = 0; index < columns.length; index++) {
+            columns[index] = program.projections().get(index).evaluate(input, rowCount, errors);
+        }
+        return new Batch(rowCount, times, columns);
+    }
+
+    @Override
+    public Operator fork() {
+        CalcOperator copy = new CalcOperator(program);
+        copy.errors.setCount(errors.getCount());
+        return copy;
+    }
+
+    @Override
+    public void writeState(WireWriter writer) {
+        writer.writeVarLong(errors.getCount());
+    }
+
+    @Override
+    public void readState(WireReader reader) {
+        errors.setCount(reader.readVarLong());
+    }
+
+    @Override
+    public long getErrorCount() {
+        return errors.getCount();
+    }
+}

@@ -1,0 +1,79 @@
+package org.australis.engine.stateless;
+
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.engine.plan.PlanNode;
+
+/**
+ * Executes {@link PlanNode.WindowAssign}. It emits one batch for the latest window of each row, one for the window before
+ * that, and so on. These batches share the input's columns unless some row has no such window.
+ */
+public final class WindowAssignOperator implements StatelessOperator {
+    private final PlanNode.WindowAssign node;
+    private final long queryStart;
+
+    public WindowAssignOperator(PlanNode.WindowAssign node, long queryStart) {
+        this.node = node;
+        this.queryStart = queryStart;
+    }
+
+    @Override
+    public void accept(int port, Batch batch, Consumer<Batch> output) {
+        long[] starts = computeLatestStarts(batch.getLongs(node.timeColumn()), batch.rowCount());
+        emitWindows(batch, starts, output);
+        for (long index = Math.ceilDiv(node.size(), node.slide()); index > 1; index--) {
+            starts = addDuration(starts, -node.slide());
+            emitWindows(batch, starts, output);
+        }
+    }
+
+    private long[] computeLatestStarts(long[] times, int rowCount) {
+        long slide = node.slide();
+        long[] starts = new long[rowCount];
+        long start = 0;
+        for (int row = 0; row < rowCount; row++) {
+            // Consecutive rows are usually in one window, which saves the division.
+            if (times[row] < start || times[row] >= start + slide) {
+                start = times[row] - Math.floorMod(times[row], slide);
+            }
+            starts[row] = start;
+        }
+        return starts;
+    }
+
+    private void emitWindows(Batch batch, long[] starts, Consumer<Batch> output) {
+        long[] ends = addDuration(starts, node.size());
+        Column[] columns = Arrays.copyOf(batch.columns(), batch.columns().length + 2);
+        columns[columns.length - 2] = new Column.Longs(starts, null);
+        columns[columns.length - 1] = new Column.Longs(ends, null);
+        Batch assigned = new Batch(batch.rowCount(), batch.times(), columns);
+        Column.Longs times = (Column.Longs) batch.getColumn(node.timeColumn());
+        int count = 0;
+        for (int row = 0; row < starts.length; row++) {
+            count += isInWindow(times, row, starts[row], ends[row]) ? 1 : 0;
+        }
+        if (count == starts.length) {
+            output.accept(assigned);
+        } else if (count > 0) {
+            int[] rows = IntStream.range(0, starts.length)
+                    .filter(row -> isInWindow(times, row, starts[row], ends[row]))
+                    .toArray();
+            output.accept(assigned.gather(rows, count));
+        }
+    }
+
+    private boolean isInWindow(Column.Longs times, int row, long start, long end) {
+        return start >= queryStart && times.values()[row] < end && !times.isNull(row);
+    }
+
+    private static long[] addDuration(long[] timestamps, long duration) {
+        long[] sums = new long[timestamps.length];
+        for (int row = 0; row < sums.length; row++) {
+            sums[row] = timestamps[row] + duration;
+        }
+        return sums;
+    }
+}
