@@ -19,5 +19,9 @@ public record TableEntry(TableDefinition definition, long membershipVersion, Lis
      * @param site empty if the stream has none
      * @param membershipVersion the table's version when the stream was created
      */
-    public record Stream(String name, String site, String region, long start, long membershipVersion) {}
+    public record Stream(String name, String site, String region, long start, long membershipVersion) {
+        public String getSiteOrName() {
+            return site.isEmpty() ? name : site;
+        }
+    }
 }

@@ -1,7 +1,9 @@
 package org.australis.core.batch;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Row hashes. Their values are part of the wire format: they select partitions and identify rows. */
 public final class RowHash {
@@ -17,6 +19,23 @@ public final class RowHash {
             mixColumn(hashes, batch.getColumn(keyColumns.get(i)), 0.0);
         }
         return hashes;
+    }
+
+    /** Splits a batch into {@code partitionCount} batches by the hash of the key columns. */
+    public static List<Batch> partition(Batch batch, List<Integer> keyColumns, int partitionCount) {
+        if (partitionCount == 1 || batch.isEmpty()) {
+            return Collections.nCopies(partitionCount, batch);
+        }
+        long[] hashes = hashKeys(batch, keyColumns);
+        int[][] rows = new int[partitionCount][batch.rowCount()];
+        int[] counts = new int[partitionCount];
+        for (int row = 0; row < hashes.length; row++) {
+            int partition = Math.floorMod(hashes[row], partitionCount);
+            rows[partition][counts[partition]++] = row;
+        }
+        return IntStream.range(0, partitionCount)
+                .mapToObj(partition -> batch.gather(rows[partition], counts[partition]))
+                .toList();
     }
 
     /** Returns a digest of the rows and their result times. Digests of disjoint batches add up, in any order. */

@@ -20,4 +20,23 @@ public record MissingInput(Cause cause, String table, String region, List<String
         /** Earlier input is still being transferred or processed. */
         BACKLOG
     }
+
+    /** Describes a fragment. Its name counts stages and partitions from 1, as EXPLAIN does. */
+    public static MissingInput ofFragment(Cause cause, String queryName, int stage, int partition, long since) {
+        return new MissingInput(
+                cause,
+                "",
+                "",
+                List.of(),
+                queryName + "/stage-" + (stage + 1) + (partition == 0 ? "" : "/partition-" + (partition + 1)),
+                since);
+    }
+
+    public MissingInput withSince(long time) {
+        return new MissingInput(cause, table, region, sites, fragment, time);
+    }
+
+    public MissingInput withCause(Cause newCause) {
+        return new MissingInput(newCause, table, region, sites, fragment, since);
+    }
 }

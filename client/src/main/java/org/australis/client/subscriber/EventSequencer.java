@@ -1,0 +1,149 @@
+package org.australis.client.subscriber;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowOrder;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
+
+/**
+ * Turns a feed into events. It holds tentative segments back until the stable output of every replica is late, so a
+ * replica that is catching up causes no tentative event.
+ */
+final class EventSequencer {
+    private static final int STEP_ROW_COUNT = 4096;
+    private static final long CORRECTING_NANOS = Timestamps.SECOND;
+
+    private final Clock clock;
+    private final Feed feed;
+    private final long holdNanos;
+    private final Consumer<QueryEvent> listener;
+    private final OriginTimeline timeline;
+    /** The tentative spans that have been delivered and not undone. */
+    private final SpanSet deliveredSpans = new SpanSet();
+    /** The spans beyond the stable frontier whose current content has not been delivered. */
+    private final SpanSet pendingSpans = new SpanSet();
+
+    private final MissingInput backlog;
+    private long stableFrontier;
+    private long lastCorrectionNanos = Long.MIN_VALUE / 2;
+    private long lastProgressNanos;
+    private List<MissingInput> missing = List.of();
+
+    /** Creates a sequencer. {@code backlog} explains a stable segment that is delivered ahead of earlier ones. */
+    EventSequencer(Clock clock, Feed feed, long holdNanos, MissingInput backlog, Consumer<QueryEvent> listener) {
+        this.clock = clock;
+        this.feed = feed;
+        this.holdNanos = holdNanos;
+        this.backlog = backlog;
+        this.listener = listener;
+        timeline = new OriginTimeline(holdNanos);
+        stableFrontier = feed.getStableFrontier();
+        lastProgressNanos = clock.monotonicNanos();
+    }
+
+    void recordSegment(Segment segment, List<Span> changedSpans, long originNanos) {
+        timeline.record(segment.from(), segment.to(), originNanos);
+        if (pendingSpans.isEmpty()) {
+            lastProgressNanos = clock.monotonicNanos();
+        }
+        changedSpans.forEach(span -> pendingSpans.add(Math.max(span.from(), feed.getStableFrontier()), span.to()));
+    }
+
+    long getStableFrontier() {
+        return stableFrontier;
+    }
+
+    /** Returns STABLE, TENTATIVE or CORRECTING, as of the events delivered. */
+    FeedState getState() {
+        if (deliveredSpans.isEmpty()) {
+            return FeedState.STABLE;
+        }
+        return clock.monotonicNanos() - lastCorrectionNanos < CORRECTING_NANOS
+                ? FeedState.CORRECTING
+                : FeedState.TENTATIVE;
+    }
+
+    /** Returns what the newest tentative event lacked. */
+    List<MissingInput> getMissing() {
+        return deliveredSpans.isEmpty() ? List.of() : missing;
+    }
+
+    /**
+     * Delivers a bounded number of events. Returns false if none was due.
+     *
+     * @param statusListener runs before a tentative event, when the state and the missing input include it
+     */
+    boolean deliverNext(Runnable statusListener) {
+        timeline.advanceClock(clock.monotonicNanos());
+        pendingSpans.remove(Timestamps.BEGINNING, feed.getStableFrontier());
+        Span pending = pendingSpans.findLast();
+        if (pending != null && isLate()) {
+            deliverTentative(pending, statusListener);
+            return true;
+        }
+        if (stableFrontier < feed.getStableFrontier()) {
+            deliverStable();
+            return true;
+        }
+        return false;
+    }
+
+    private boolean isLate() {
+        return timeline.isLate(feed.getStableFrontier(), !deliveredSpans.isEmpty())
+                || clock.monotonicNanos() - lastProgressNanos > holdNanos;
+    }
+
+    private void deliverStable() {
+        long end = feed.findStepEnd(stableFrontier, feed.getStableFrontier(), STEP_ROW_COUNT);
+        Batch rows = RowOrder.sort(Batch.concatenate(
+                feed.read(stableFrontier, end).stream().map(Segment::decodeRows).toList()));
+        long from = stableFrontier;
+        stableFrontier = end;
+        feed.trim(end);
+        lastProgressNanos = clock.monotonicNanos();
+        if (undo(from, end)) {
+            lastCorrectionNanos = lastProgressNanos;
+        }
+        deliveredSpans.remove(from, end);
+        listener.accept(new QueryEvent.Stable(from, end, rows));
+    }
+
+    private void deliverTentative(Span pending, Runnable statusListener) {
+        long end = feed.findStepEnd(pending.from(), pending.to(), STEP_ROW_COUNT);
+        pendingSpans.remove(pending.from(), end);
+        for (Segment segment : feed.read(pending.from(), end)) {
+            List<MissingInput> segmentMissing =
+                    segment.isStable() ? List.of(backlog.withSince(stableFrontier)) : segment.missing();
+            Span newest = deliveredSpans.findLast();
+            if (newest == null || segment.to() >= newest.to()) {
+                missing = segmentMissing;
+            }
+            boolean replacesDelivered =
+                    !deliveredSpans.intersect(segment.from(), segment.to()).isEmpty();
+            deliveredSpans.add(segment.from(), segment.to());
+            statusListener.run();
+            if (replacesDelivered) {
+                listener.accept(new QueryEvent.Undo(segment.from(), segment.to()));
+            }
+            listener.accept(new QueryEvent.Tentative(
+                    segment.from(), segment.to(), RowOrder.sort(segment.decodeRows()), segmentMissing));
+        }
+    }
+
+    private boolean undo(long from, long to) {
+        boolean wasDelivered = !deliveredSpans.intersect(from, to).isEmpty();
+        if (wasDelivered) {
+            listener.accept(new QueryEvent.Undo(from, to));
+        }
+        return wasDelivered;
+    }
+}

@@ -1,0 +1,273 @@
+package org.australis.client.subscriber;
+
+import java.util.List;
+import java.util.Objects;
+import org.australis.client.admin.AdminClient;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.exchange.FeedReceiver;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.FeedId;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.australis.protocol.feed.Segment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows a query's output at all replicas of its last stage, so the failure of one costs no time. It ends after the
+ * stable event that reaches {@code Timestamps.END}, after a failure, or when it is closed.
+ */
+public final class QuerySubscription {
+    private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final long KEEPALIVE_NANOS = 900 * Timestamps.MILLISECOND;
+    private static final long DESCRIBE_PERIOD_NANOS = 3 * Timestamps.SECOND;
+    private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
+
+    private final Endpoint endpoint;
+    private final AdminClient admin;
+    private final String queryName;
+    private final long from;
+    private final QueryListener listener;
+    private final String spoolDirectory;
+    private final Scheduler.Timer pollTimer;
+    private AdminMethods.@Nullable QueryDescription query;
+    private @Nullable Feed feed;
+    private @Nullable EventSequencer sequencer;
+    private @Nullable FeedReceiver receiver;
+    private List<MissingInput> stalledOn = List.of();
+    private QueryEvent.Status lastStatus = new QueryEvent.Status(FeedState.STABLE, List.of());
+    private long lastEventNanos;
+    private long nextDescribeNanos;
+    private boolean hasDeliveredRows;
+    private boolean paused;
+    private boolean closed;
+
+    /** Subscribes to the stable output from {@code from} on. {@code Timestamps.BEGINNING} is the start of the retained record. */
+    public QuerySubscription(Endpoint endpoint, String queryName, long from, QueryListener listener) {
+        this.endpoint = endpoint;
+        this.queryName = queryName;
+        this.from = from;
+        this.listener = listener;
+        admin = new AdminClient(endpoint);
+        spoolDirectory = "subscriptions/"
+                + Long.toHexString(endpoint.environment().random().nextLong());
+        lastEventNanos = endpoint.monotonicNanos();
+        pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+        describeQuery();
+    }
+
+    /** Stops the events after the current few. Nothing accumulates: the replicas are read again after {@link #resume}. */
+    public void pause() {
+        paused = true;
+    }
+
+    public void resume() {
+        if (paused) {
+            paused = false;
+            endpoint.scheduler().execute(this::poll);
+        }
+    }
+
+    public void close() {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        pollTimer.cancel();
+        disconnect();
+        // A listener may close the subscription while segments of the feed are being delivered.
+        endpoint.scheduler().execute(this::deleteFeed);
+    }
+
+    private void describeQuery() {
+        nextDescribeNanos = Long.MAX_VALUE;
+        Futures.addCallbacks(admin.describeQuery(queryName), this::onDescription, error -> {
+            nextDescribeNanos = endpoint.monotonicNanos() + (query == null ? 0 : DESCRIBE_PERIOD_NANOS);
+            if (error.code() != AustralisException.Code.UNAVAILABLE) {
+                fail(error);
+            }
+        });
+    }
+
+    private void onDescription(AdminMethods.QueryDescription description) {
+        nextDescribeNanos = endpoint.monotonicNanos() + DESCRIBE_PERIOD_NANOS;
+        AdminMethods.QueryDescription previous = query;
+        if (closed) {
+            return;
+        }
+        if (previous != null && previous.id() != description.id()) {
+            fail(new AustralisException(AustralisException.Code.NOT_FOUND, "query " + queryName + " was dropped"));
+            return;
+        }
+        query = description;
+        if (previous == null) {
+            openFeed(description, Math.max(from, description.start()));
+            listener.onStart(description);
+        }
+        if (receiver != null) {
+            receiver.setReplicas(description.outputNodes());
+        }
+        poll();
+    }
+
+    private void openFeed(AdminMethods.QueryDescription description, long start) {
+        disconnect();
+        deleteFeed();
+        feed = new Feed(endpoint.storage(), spoolDirectory, start);
+        sequencer = new EventSequencer(
+                endpoint.environment().clock(),
+                feed,
+                description.maxDelayNanos() / 2,
+                describeOutput(description, MissingInput.Cause.BACKLOG, start),
+                this::deliver);
+    }
+
+    private FeedReceiver connect(AdminMethods.QueryDescription description, Feed target) {
+        FeedReceiver newReceiver = new FeedReceiver(
+                endpoint,
+                new FeedId.Stage(description.id(), description.outputStage(), 0, 0),
+                target,
+                FeedReceiver.Mode.ALL_REPLICAS,
+                new ReceiverListener());
+        newReceiver.setReplicas(description.outputNodes());
+        return newReceiver;
+    }
+
+    private final class ReceiverListener implements FeedReceiver.Listener {
+        @Override
+        public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
+            Objects.requireNonNull(sequencer).recordSegment(segment, changedSpans, originNanos);
+            stalledOn = isLive ? List.of() : stalledOn;
+            deliverEvents();
+        }
+
+        @Override
+        public void onStorageFailure(RuntimeException error) {
+            fail(new AustralisException(
+                    AustralisException.Code.INTERNAL,
+                    "cannot spool the output of query " + queryName + ": " + error.getMessage(),
+                    error));
+        }
+    }
+
+    private void poll() {
+        if (closed) {
+            return;
+        }
+        long now = endpoint.monotonicNanos();
+        if (paused) {
+            // A short pause keeps the sessions; what arrives meanwhile is spooled.
+            if (now - lastEventNanos > KEEPALIVE_NANOS) {
+                disconnect();
+            }
+            return;
+        }
+        if (query != null && feed != null) {
+            pollReceiver(query, feed);
+        } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
+            stalledOn = List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from));
+        }
+        if (!closed && now >= nextDescribeNanos && (receiver == null || !receiver.areAllReplicasResponsive())) {
+            describeQuery();
+        }
+        deliverEvents();
+        if (!paused && now - lastEventNanos > KEEPALIVE_NANOS) {
+            deliver(lastStatus);
+        }
+    }
+
+    private void pollReceiver(AdminMethods.QueryDescription description, Feed currentFeed) {
+        FeedReceiver current = receiver != null ? receiver : connect(description, currentFeed);
+        receiver = current;
+        current.poll(false);
+        long frontier = currentFeed.getStableFrontier();
+        stalledOn = current.findStallCause(
+                Math.max(MIN_STALL_TIMEOUT_NANOS, description.maxDelayNanos() / 2),
+                describeOutput(description, MissingInput.Cause.ABSENT, frontier));
+        deliverEvents();
+        String failure = current.findFailure();
+        long retainedFrom = current.findRetainedFrom();
+        if (paused) {
+            return;
+        }
+        if (failure != null) {
+            fail(new AustralisException(AustralisException.Code.CONFLICT, failure));
+        } else if (retainedFrom > frontier && from == Timestamps.BEGINNING && !hasDeliveredRows) {
+            openFeed(description, retainedFrom);
+        } else if (retainedFrom > frontier) {
+            fail(new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    "the record of query " + queryName + " is retained from " + Timestamps.format(retainedFrom)
+                            + ", but output from " + Timestamps.format(frontier) + " was requested"));
+        }
+    }
+
+    private void deliverEvents() {
+        EventSequencer current = sequencer;
+        boolean hasMore = current != null;
+        while (current != null && hasMore && !paused && !closed) {
+            hasMore = current.deliverNext(this::deliverStatusChange);
+        }
+        if (current != null && current.getStableFrontier() == Timestamps.END) {
+            close();
+        } else if (!paused) {
+            deliverStatusChange();
+        }
+    }
+
+    private void deliverStatusChange() {
+        QueryEvent.Status status;
+        if (sequencer == null || !stalledOn.isEmpty()) {
+            status = new QueryEvent.Status(stalledOn.isEmpty() ? FeedState.STABLE : FeedState.STALLED, stalledOn);
+        } else {
+            status = new QueryEvent.Status(sequencer.getState(), sequencer.getMissing());
+        }
+        boolean changed = status.state() != lastStatus.state()
+                || MissingInputs.weighAbsentInput(status.missing())
+                        != MissingInputs.weighAbsentInput(lastStatus.missing());
+        lastStatus = status;
+        if (changed) {
+            deliver(status);
+        }
+    }
+
+    private void deliver(QueryEvent event) {
+        if (!closed) {
+            hasDeliveredRows |= !(event instanceof QueryEvent.Status);
+            lastEventNanos = endpoint.monotonicNanos();
+            listener.onEvent(event);
+        }
+    }
+
+    private void fail(AustralisException error) {
+        if (!closed) {
+            close();
+            listener.onFailure(error);
+        }
+    }
+
+    private void disconnect() {
+        if (receiver != null) {
+            receiver.close();
+            receiver = null;
+        }
+    }
+
+    private void deleteFeed() {
+        if (feed != null) {
+            feed.close();
+            endpoint.storage().delete(spoolDirectory);
+        }
+    }
+
+    private static MissingInput describeOutput(
+            AdminMethods.QueryDescription description, MissingInput.Cause cause, long since) {
+        return MissingInput.ofFragment(cause, description.name(), description.outputStage(), 0, since);
+    }
+}

@@ -1,0 +1,33 @@
+package org.australis.cluster.fragment;
+
+import java.util.List;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.dpc.Lane;
+
+/**
+ * The state of a stable lane.
+ *
+ * @param cursor the boundary to which the pipeline has been advanced
+ * @param retainedFrom for each output, the start of the log that belongs to this checkpoint
+ */
+record Checkpoint(long cursor, List<Long> retainedFrom, byte[] state) {
+    static Checkpoint capture(Lane lane, List<Long> retainedFrom) {
+        WireWriter state = new WireWriter();
+        lane.getPipeline().writeCheckpoint(state);
+        return new Checkpoint(lane.getCursor(), retainedFrom, state.toByteArray());
+    }
+
+    byte[] encode() {
+        WireWriter writer = new WireWriter(state.length + 32 + Long.BYTES * retainedFrom.size());
+        writer.writeLong(cursor);
+        writer.writeList(retainedFrom, WireWriter::writeLong);
+        writer.writeBytes(state);
+        return writer.toByteArray();
+    }
+
+    static Checkpoint decode(byte[] bytes) {
+        WireReader reader = new WireReader(bytes);
+        return new Checkpoint(reader.readLong(), reader.readList(WireReader::readLong), reader.readBytes());
+    }
+}

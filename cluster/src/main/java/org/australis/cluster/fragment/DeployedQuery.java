@@ -1,0 +1,139 @@
+package org.australis.cluster.fragment;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.ReferenceTableEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+import org.australis.dpc.Bucket;
+import org.australis.dpc.FragmentProgram;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.Segment;
+
+/** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
+final class DeployedQuery {
+    private static final long MEMORY_QUOTA_BYTES = 60L << 20;
+    private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
+
+    private final Catalog catalog;
+    private final Map<QueryPlan.StageInput, PipelineFactory> factories = new HashMap<>();
+    private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
+    private QueryEntry entry;
+
+    DeployedQuery(Catalog catalog, QueryEntry entry) {
+        this.catalog = catalog;
+        this.entry = entry;
+    }
+
+    QueryEntry getEntry() {
+        return entry;
+    }
+
+    /** Adopts a later entry of the same query. Its plan and start never change. */
+    void update(QueryEntry newEntry) {
+        entry = newEntry;
+    }
+
+    QueryPlan.Scan getScan(int scan) {
+        return entry.plan().scans().get(scan);
+    }
+
+    QueryPlan.Stage getStage(int stage) {
+        return entry.plan().stages().get(stage);
+    }
+
+    QueryPlan.Step getStep(QueryPlan.StageInput step) {
+        return step.scan() ? getScan(step.index()) : getStage(step.index());
+    }
+
+    TableEntry getTable(int scan) {
+        return Objects.requireNonNull(
+                catalog.getSnapshot().find(TableEntry.KIND, getScan(scan).table()));
+    }
+
+    List<String> getReplicas(int stage, int partition) {
+        return entry.stages().get(stage).replicasByPartition().get(partition);
+    }
+
+    /** Returns the stage that consumes a step's output, or -1 for the last stage. */
+    int findConsumerStage(QueryPlan.StageInput step) {
+        for (int stage = 0; stage < entry.stages().size(); stage++) {
+            if (getStage(stage).inputs().contains(step)) {
+                return stage;
+            }
+        }
+        return -1;
+    }
+
+    int countOutputs(QueryPlan.StageInput step) {
+        int consumerStage = findConsumerStage(step);
+        return consumerStage < 0 ? 1 : getStage(consumerStage).partitionCount();
+    }
+
+    /** Returns whether a scan reads a stream, for a consumer that knows the table at {@code membershipVersion}. */
+    boolean readsStream(int scan, TableEntry.Stream stream, long membershipVersion) {
+        return stream.membershipVersion()
+                        <= Math.min(membershipVersion, entry.scans().get(scan).lastMembershipVersion())
+                && matchesStream(scan, stream);
+    }
+
+    boolean matchesStream(int scan, TableEntry.Stream stream) {
+        return matchers.computeIfAbsent(
+                        scan,
+                        _ -> StreamMatcher.compile(
+                                getTable(scan).definition(), getScan(scan).streamPredicate()))
+                .matches(stream.name(), stream.site());
+    }
+
+    /** Returns how long silence lasts before it is reported as a stall. */
+    long getStallTimeoutNanos() {
+        return Math.max(MIN_STALL_TIMEOUT_NANOS, entry.maxDelayNanos() / 2);
+    }
+
+    MissingInput describeFragment(MissingInput.Cause cause, int stage, int partition) {
+        return MissingInput.ofFragment(cause, entry.name(), stage, partition, entry.start());
+    }
+
+    FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
+        PipelineFactory factory = factories.computeIfAbsent(
+                step,
+                _ -> PipelineCompiler.compile(
+                        getStep(step).root(),
+                        new PipelineOptions(entry.start(), loadReferenceTables(), MEMORY_QUOTA_BYTES)));
+        return new FragmentProgram(factory, entry.start(), getStep(step).lookback(), identity);
+    }
+
+    /** Encodes a step's output as one segment for each partition of the consuming stage. */
+    List<Segment> partitionOutput(QueryPlan.StageInput step, int outputCount, Bucket bucket) {
+        List<Segment> segments = new ArrayList<>(outputCount);
+        for (Batch rows : RowHash.partition(bucket.rows(), getStep(step).outputKeys(), outputCount)) {
+            segments.add(Segment.create(bucket.from(), bucket.to(), rows, bucket.missing()));
+        }
+        return segments;
+    }
+
+    private Map<String, Batch> loadReferenceTables() {
+        Map<String, Batch> tables = new HashMap<>();
+        for (String name : entry.plan().referenceTables()) {
+            tables.put(
+                    name,
+                    BatchCodec.decode(
+                            Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name))
+                                    .batch()));
+        }
+        return tables;
+    }
+}

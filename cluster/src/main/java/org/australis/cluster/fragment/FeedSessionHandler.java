@@ -1,0 +1,70 @@
+package org.australis.cluster.fragment;
+
+import org.australis.core.io.Scheduler;
+import org.australis.core.wire.WireReader;
+import org.australis.protocol.exchange.BacklogSender;
+import org.australis.protocol.exchange.LiveBroadcaster;
+import org.australis.protocol.feed.FeedId;
+import org.australis.protocol.feed.FeedRequest;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.session.SessionHandler;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one consumer session. If the feed is not here, the session is closed and the consumer tries again. */
+final class FeedSessionHandler implements SessionHandler {
+    private final FragmentHost host;
+    private final BacklogSender backlogSender;
+    private @Nullable FeedId subscribedFeed;
+    private @Nullable LiveBroadcaster broadcaster;
+
+    FeedSessionHandler(FragmentHost host, Scheduler scheduler, Session session) {
+        this.host = host;
+        backlogSender = new BacklogSender(scheduler, session);
+    }
+
+    @Override
+    public void onMessage(Session session, WireReader message) {
+        switch (FeedRequest.read(message)) {
+            case FeedRequest.Subscribe request -> {
+                FeedProvider provider = host.findProvider(request.feed(), request.from());
+                if (provider == null || broadcaster != null) {
+                    onClose(session);
+                    session.close();
+                    return;
+                }
+                subscribedFeed = request.feed();
+                broadcaster = provider.getBroadcaster(request.feed().consumerPartition());
+                broadcaster.addSubscriber(session, request.from());
+            }
+            case FeedRequest.Fetch request -> {
+                FeedProvider provider = host.findProvider(request.feed(), request.from());
+                if (provider == null) {
+                    session.close();
+                    return;
+                }
+                backlogSender.start(
+                        provider.openCursor(request.feed().consumerPartition(), request.from(), request.to()));
+            }
+            case FeedRequest.Checkpoint request -> {
+                if (subscribedFeed != null) {
+                    host.recordConsumerCheckpoint(subscribedFeed, session.getPeerName(), request.time());
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onWritable(Session session) {
+        if (broadcaster != null) {
+            broadcaster.onWritable(session);
+        }
+        backlogSender.onWritable();
+    }
+
+    @Override
+    public void onClose(Session session) {
+        if (broadcaster != null) {
+            broadcaster.removeSubscriber(session);
+        }
+    }
+}

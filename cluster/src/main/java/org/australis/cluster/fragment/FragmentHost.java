@@ -1,0 +1,194 @@
+package org.australis.cluster.fragment;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.ingest.LocalPartitions;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.feed.FeedId;
+import org.australis.protocol.session.Service;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this node's stage replicas in line with the catalog, and serves their output and that of scans. */
+public final class FragmentHost {
+    private static final Logger LOG = LoggerFactory.getLogger(FragmentHost.class);
+    private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final long RESTART_PERIOD_NANOS = Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final ScanHost scans;
+    private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
+    private final IngestFloors ingestFloors;
+    private final Map<Long, DeployedQuery> queries = new TreeMap<>();
+    private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
+    private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
+    private long nextRestartNanos;
+
+    public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        scans = new ScanHost(endpoint, partitions);
+        ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
+    }
+
+    public void start() {
+        Scheduler scheduler = endpoint.scheduler();
+        endpoint.messenger().listen(Service.FEED, session -> new FeedSessionHandler(this, scheduler, session));
+        endpoint.messenger().listen(Service.REPLICA_RECOVERY, session -> new ReplicaUpload(this, scheduler, session));
+        catalog.addListener(this::applyCatalog);
+        applyCatalog(catalog.getSnapshot());
+        scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+        scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
+            ingestFloors.shareReports();
+            ingestFloors.updateFloors(queries);
+        });
+    }
+
+    public List<ClusterStatus.FragmentStatus> listStatuses() {
+        return replicas.values().stream()
+                .filter(replica -> !replica.isClosed())
+                .map(StageReplica::getStatus)
+                .toList();
+    }
+
+    @Nullable
+    StageReplica findReplica(FragmentId id) {
+        StageReplica replica = replicas.get(id);
+        return replica == null || replica.isClosed() ? null : replica;
+    }
+
+    @Nullable
+    FeedProvider findProvider(FeedId feed, long consumerFrontier) {
+        DeployedQuery query = queries.get(feed.queryId());
+        return switch (feed) {
+            case FeedId.Stage stage -> findReplica(new FragmentId(stage.queryId(), stage.stage(), stage.partition()));
+            case FeedId.Scan scan ->
+                query == null || query.getEntry().dropped() ? null : scans.findOrStart(query, scan, consumerFrontier);
+        };
+    }
+
+    void recordConsumerCheckpoint(FeedId feed, String consumerNode, long time) {
+        DeployedQuery query = queries.get(feed.queryId());
+        if (query != null) {
+            int stage = query.findConsumerStage(
+                    switch (feed) {
+                        case FeedId.Stage producer -> new QueryPlan.StageInput(false, producer.stage());
+                        case FeedId.Scan producer -> new QueryPlan.StageInput(true, producer.scan());
+                    });
+            FragmentId consumer = new FragmentId(feed.queryId(), stage, feed.consumerPartition());
+            consumerCheckpoints.record(
+                    new ConsumerCheckpoints.Report(new ConsumerCheckpoints.Replica(consumer, consumerNode), time));
+        }
+    }
+
+    private void applyCatalog(CatalogSnapshot snapshot) {
+        Set<Long> queryIds = new HashSet<>();
+        assignedFragments.clear();
+        for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
+            queryIds.add(entry.id());
+            queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry))
+                    .update(entry);
+            collectAssignments(entry);
+        }
+        queries.keySet().retainAll(queryIds);
+        consumerCheckpoints.retainQueries(queryIds);
+        scans.retainQueries(queryId -> queryIds.contains(queryId)
+                && !Objects.requireNonNull(queries.get(queryId)).getEntry().dropped());
+        for (FragmentId id : List.copyOf(replicas.keySet())) {
+            if (!assignedFragments.contains(id)) {
+                Objects.requireNonNull(replicas.remove(id)).close();
+                endpoint.storage().delete(id.toDirectory());
+            }
+        }
+        deleteUnassignedDirectories(
+                queryIds.stream().mapToLong(Long::longValue).max().orElse(-1));
+        replicas.values().forEach(StageReplica::applyCatalog);
+        startReplicas();
+        if (snapshot.getVersion() > 0) {
+            ingestFloors.updateFloors(queries);
+        }
+    }
+
+    /** A dropped query keeps only its last stage, which holds the record. */
+    private void collectAssignments(QueryEntry entry) {
+        for (int stage = entry.dropped() ? entry.stages().size() - 1 : 0;
+                stage < entry.stages().size();
+                stage++) {
+            List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
+            for (int partition = 0; partition < replicasByPartition.size(); partition++) {
+                if (replicasByPartition.get(partition).contains(endpoint.name())) {
+                    assignedFragments.add(new FragmentId(entry.id(), stage, partition));
+                }
+            }
+        }
+    }
+
+    /** Deletes what was unassigned while the node was down. Query ids ascend, so a larger id may be one not yet known. */
+    private void deleteUnassignedDirectories(long maxQueryId) {
+        Set<String> assignedDirectories =
+                assignedFragments.stream().map(FragmentId::toDirectory).collect(Collectors.toSet());
+        for (String name : endpoint.storage().list(FragmentId.ROOT_DIRECTORY)) {
+            String directory = FragmentId.ROOT_DIRECTORY + "/" + name;
+            if (!assignedDirectories.contains(directory)
+                    && Long.parseLong(name.substring(0, name.indexOf('-'))) <= maxQueryId) {
+                endpoint.storage().delete(directory);
+            }
+        }
+    }
+
+    /** Starts one replica per turn of the event loop, since restoring one can take many milliseconds. */
+    private void startReplicas() {
+        nextRestartNanos = endpoint.monotonicNanos() + RESTART_PERIOD_NANOS;
+        startNextReplica(new ArrayDeque<>(
+                assignedFragments.stream().filter(id -> findReplica(id) == null).toList()));
+    }
+
+    private void startNextReplica(ArrayDeque<FragmentId> pendingIds) {
+        FragmentId id = pendingIds.poll();
+        if (id == null) {
+            return;
+        }
+        endpoint.scheduler().schedule(0, () -> startNextReplica(pendingIds));
+        if (assignedFragments.contains(id) && findReplica(id) == null) {
+            try {
+                StageReplica replica = new StageReplica(
+                        endpoint, catalog, consumerCheckpoints, Objects.requireNonNull(queries.get(id.queryId())), id);
+                replicas.put(id, replica);
+                replica.applyCatalog();
+            } catch (UncheckedIOException | AustralisException exception) {
+                LOG.warn("Cannot start a replica of {}: {}", id, exception.getMessage());
+            }
+        }
+    }
+
+    private void poll() {
+        scans.poll();
+        for (StageReplica replica : replicas.values()) {
+            if (!replica.isClosed()) {
+                replica.poll();
+            }
+        }
+        if (endpoint.monotonicNanos() >= nextRestartNanos) {
+            startReplicas();
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package org.australis.cluster.fragment;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.dpc.FragmentInput;
+import org.australis.engine.Pipeline;
+import org.australis.protocol.exchange.FeedReceiver;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.Segment;
+
+/** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
+final class InputChannel implements FragmentInput.Channel {
+    private final int port;
+    private final Feed feed;
+    private final FeedReceiver receiver;
+    private final MissingInput producer;
+    private final Supplier<List<String>> replicaSupplier;
+
+    /**
+     * Creates a channel.
+     *
+     * @param producer describes the producer as absent
+     * @param replicaSupplier reads the producer's replicas from the catalog, in order of preference
+     */
+    InputChannel(
+            int port, Feed feed, FeedReceiver receiver, MissingInput producer, Supplier<List<String>> replicaSupplier) {
+        this.port = port;
+        this.feed = feed;
+        this.receiver = receiver;
+        this.producer = producer;
+        this.replicaSupplier = replicaSupplier;
+    }
+
+    Feed getFeed() {
+        return feed;
+    }
+
+    FeedReceiver getReceiver() {
+        return receiver;
+    }
+
+    void updateReplicas() {
+        receiver.setReplicas(replicaSupplier.get());
+    }
+
+    MissingInput describeAbsence() {
+        return producer.withSince(feed.getStableFrontier());
+    }
+
+    @Override
+    public long getStableFrontier() {
+        return feed.getStableFrontier();
+    }
+
+    @Override
+    public long getLiveFrontier() {
+        return feed.getLiveFrontier();
+    }
+
+    /** Passes the rows of a span to the pipeline, and adds what they lack to {@code missing}. */
+    void read(long from, long to, Pipeline pipeline, List<MissingInput> missing) {
+        for (Segment segment : feed.read(from, to)) {
+            Batch rows = segment.decodeRows();
+            if (!rows.isEmpty()) {
+                pipeline.accept(port, rows);
+            }
+            missing.addAll(segment.missing());
+        }
+        if (to > feed.getStableFrontier()) {
+            missing.add(
+                    feed.findGaps(from, to).isEmpty()
+                            ? describeAbsence().withCause(MissingInput.Cause.BACKLOG)
+                            : describeAbsence());
+        }
+    }
+
+    void close() {
+        receiver.close();
+        feed.close();
+    }
+}

@@ -1,0 +1,56 @@
+package org.australis.cluster.fragment;
+
+import java.util.ArrayDeque;
+import org.australis.core.io.Scheduler;
+import org.australis.core.wire.WireReader;
+import org.australis.protocol.exchange.BacklogSender;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.session.SessionHandler;
+
+/** Sends a replica's state to a peer that is behind: a flag, a checkpoint, and then each output log as in a fetch. */
+final class ReplicaUpload implements SessionHandler {
+    private final FragmentHost host;
+    private final BacklogSender sender;
+
+    ReplicaUpload(FragmentHost host, Scheduler scheduler, Session session) {
+        this.host = host;
+        sender = new BacklogSender(scheduler, session);
+    }
+
+    @Override
+    public void onMessage(Session session, WireReader request) {
+        StageReplica replica = host.findReplica(FragmentId.read(request));
+        Checkpoint checkpoint = replica == null ? null : replica.captureStateAheadOf(request.readLong());
+        if (replica == null || checkpoint == null) {
+            session.send(writer -> writer.writeBoolean(false));
+            return;
+        }
+        session.send(writer -> {
+            writer.writeBoolean(true);
+            writer.writeBytes(checkpoint.encode());
+        });
+        ArrayDeque<BacklogSender.Cursor> cursors = new ArrayDeque<>();
+        for (long retainedFrom : checkpoint.retainedFrom()) {
+            cursors.add(replica.openCursor(cursors.size(), retainedFrom, checkpoint.cursor()));
+        }
+        sender.start(new BacklogSender.Cursor() {
+            @Override
+            public long getPosition() {
+                return cursors.getFirst().getPosition();
+            }
+
+            @Override
+            public boolean sendNext(Session target) {
+                if (!cursors.getFirst().sendNext(target)) {
+                    cursors.removeFirst();
+                }
+                return !cursors.isEmpty();
+            }
+        });
+    }
+
+    @Override
+    public void onWritable(Session session) {
+        sender.onWritable();
+    }
+}

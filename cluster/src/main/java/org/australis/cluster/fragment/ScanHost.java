@@ -1,0 +1,141 @@
+package org.australis.cluster.fragment;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.australis.cluster.ingest.LocalPartitions;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.feed.FeedId;
+import org.jspecify.annotations.Nullable;
+
+/** Starts scans when consumers ask for them, and stops them when none is left. */
+final class ScanHost {
+    private static final long IDLE_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+    /** Deadlines are rounded down to this, so that more scans share an SUnion. */
+    private static final long DEADLINE_RESOLUTION_NANOS = 50 * Timestamps.MILLISECOND;
+
+    private record ScanKey(long queryId, int scan, String region, long membershipVersion) {}
+
+    private final Endpoint endpoint;
+    private final LocalPartitions partitions;
+    private final Map<ScanInput.Key, ScanInput> inputs = new LinkedHashMap<>();
+    private final Map<ScanKey, RunningScan> scans = new LinkedHashMap<>();
+    private final Map<ScanKey, Long> lastUseNanos = new HashMap<>();
+
+    ScanHost(Endpoint endpoint, LocalPartitions partitions) {
+        this.endpoint = endpoint;
+        this.partitions = partitions;
+    }
+
+    /** Returns the running scan, or null if this node cannot serve it yet. */
+    @Nullable
+    RunningScan findOrStart(DeployedQuery query, FeedId.Scan feed, long consumerFrontier) {
+        PartitionId partition = new PartitionId(query.getScan(feed.scan()).table(), feed.region());
+        PartitionView view = partitions.findPartition(partition);
+        // The local catalog must be as new as the consumer's, since it says whether the scan's set of streams is final.
+        if (view == null
+                || view.getStreams().size() < feed.streamCount()
+                || query.getTable(feed.scan()).membershipVersion() < feed.membershipVersion()) {
+            return null;
+        }
+        ScanKey key = new ScanKey(feed.queryId(), feed.scan(), feed.region(), feed.membershipVersion());
+        RunningScan scan = scans.get(key);
+        if (scan == null || scan.isClosed()) {
+            scan = new RunningScan(
+                    endpoint,
+                    query,
+                    feed.scan(),
+                    findOrCreateInput(createInputKey(query, feed, partition, view), view),
+                    consumerFrontier);
+            scans.put(key, scan);
+            scan.start();
+        }
+        lastUseNanos.put(key, endpoint.monotonicNanos());
+        return scan;
+    }
+
+    /** Publishes stalls and stops idle scans. */
+    void poll() {
+        long now = endpoint.monotonicNanos();
+        inputs.values().forEach(ScanInput::updateStall);
+        scans.forEach((key, scan) -> {
+            if (scan.hasSubscribers()) {
+                lastUseNanos.put(key, now);
+                scan.publishStall();
+            }
+        });
+        closeScans(key -> now - lastUseNanos.getOrDefault(key, now) > IDLE_TIMEOUT_NANOS);
+    }
+
+    void retainQueries(LongPredicate isRunning) {
+        closeScans(key -> !isRunning.test(key.queryId()));
+    }
+
+    private static ScanInput.Key createInputKey(
+            DeployedQuery query, FeedId.Scan feed, PartitionId partition, PartitionView view) {
+        QueryEntry.ScanAssignment assignment = query.getEntry().scans().get(feed.scan());
+        boolean isFinal = assignment.lastMembershipVersion() < feed.membershipVersion();
+        BitSet streamIndexes = new BitSet();
+        long rowsEnd = Timestamps.END;
+        for (int index = 0; index < view.getStreams().size(); index++) {
+            TableEntry.Stream stream = view.getStreams().get(index).getDefinition();
+            if (query.readsStream(feed.scan(), stream, feed.membershipVersion())) {
+                streamIndexes.set(index);
+            } else if (isFinal && query.matchesStream(feed.scan(), stream)) {
+                rowsEnd = Math.min(rowsEnd, stream.start());
+            }
+        }
+        long deadlineNanos = assignment.deadlineNanos() - assignment.deadlineNanos() % DEADLINE_RESOLUTION_NANOS;
+        return new ScanInput.Key(
+                partition, streamIndexes, rowsEnd, isFinal ? Long.MAX_VALUE : feed.membershipVersion(), deadlineNanos);
+    }
+
+    private ScanInput findOrCreateInput(ScanInput.Key key, PartitionView view) {
+        ScanInput input = inputs.get(key);
+        if (input == null) {
+            input = new ScanInput(
+                    endpoint.environment(),
+                    key,
+                    view,
+                    () -> closeScans(scanKey -> Objects.requireNonNull(scans.get(scanKey))
+                            .getInput()
+                            .getKey()
+                            .equals(key)));
+            inputs.put(key, input);
+            input.start();
+            input.updateStall();
+        }
+        return input;
+    }
+
+    private void closeScans(Predicate<ScanKey> condition) {
+        List<ScanKey> closedKeys = scans.keySet().stream().filter(condition).toList();
+        if (closedKeys.isEmpty() && !scans.isEmpty()) {
+            return;
+        }
+        for (ScanKey key : closedKeys) {
+            Objects.requireNonNull(scans.remove(key)).close();
+            lastUseNanos.remove(key);
+        }
+        Set<ScanInput> usedInputs =
+                scans.values().stream().map(RunningScan::getInput).collect(Collectors.toSet());
+        for (ScanInput input : List.copyOf(inputs.values())) {
+            if (!usedInputs.contains(input)) {
+                inputs.remove(input.getKey());
+                input.close();
+            }
+        }
+    }
+}

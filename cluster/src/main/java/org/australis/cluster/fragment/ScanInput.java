@@ -1,0 +1,191 @@
+package org.australis.cluster.fragment;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Environment;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dpc.FragmentInput;
+import org.australis.dpc.SUnion;
+import org.australis.engine.Pipeline;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.OriginTimeline;
+import org.jspecify.annotations.Nullable;
+
+/** A set of streams of a local ingest partition, with its SUnion. Scans with an equal {@link Key} share one. */
+final class ScanInput implements FragmentInput, PartitionView.Listener {
+    /**
+     * What distinguishes scan inputs.
+     *
+     * @param streamIndexes the streams whose frontiers count
+     * @param rowsEnd the start of the first matching stream that is excluded for being too new. The streams that count
+     *     have no stable row from then on.
+     * @param membershipVersion later fences limit stable output
+     */
+    record Key(PartitionId partition, BitSet streamIndexes, long rowsEnd, long membershipVersion, long deadlineNanos) {}
+
+    private record StreamChannel(PartitionView.StreamView stream) implements Channel {
+        @Override
+        public long getStableFrontier() {
+            return stream.getCommittedFrontier();
+        }
+
+        @Override
+        public long getLiveFrontier() {
+            return Math.max(stream.getLiveFrontier(), stream.getCommittedFrontier());
+        }
+    }
+
+    private final Key key;
+    private final PartitionView view;
+    private final List<StreamChannel> channels;
+    private final SUnion union;
+    private @Nullable Span cachedSpan;
+    private List<MissingInput> cachedMissing = List.of();
+    private List<MissingInput> stalledOn = List.of();
+    private final Runnable resetListener;
+
+    ScanInput(Environment environment, Key key, PartitionView view, Runnable resetListener) {
+        this.key = key;
+        this.view = view;
+        this.resetListener = resetListener;
+        channels = key.streamIndexes().stream()
+                .mapToObj(index -> new StreamChannel(view.getStreams().get(index)))
+                .toList();
+        union = new SUnion(environment, this, key.deadlineNanos());
+    }
+
+    void start() {
+        view.addListener(this);
+    }
+
+    void close() {
+        view.removeListener(this);
+        union.close();
+    }
+
+    Key getKey() {
+        return key;
+    }
+
+    SUnion getUnion() {
+        return union;
+    }
+
+    long getRetainedFrom() {
+        return view.getRetainedFrom();
+    }
+
+    /** Returns the open streams if none of their sources is responsive, as of the last {@link #updateStall}. */
+    List<MissingInput> getStalledOn() {
+        return stalledOn;
+    }
+
+    void updateStall() {
+        Predicate<PartitionView.StreamView> isOpen = stream -> stream.getCommittedFrontier() != Timestamps.END;
+        boolean receivesInput = channels.stream()
+                .anyMatch(channel ->
+                        isOpen.test(channel.stream()) && channel.stream().isSourceResponsive());
+        stalledOn = receivesInput ? List.of() : describeStreams(MissingInput.Cause.ABSENT, isOpen);
+    }
+
+    MissingInput describeBacklog() {
+        return new MissingInput(
+                MissingInput.Cause.BACKLOG,
+                key.partition().table(),
+                key.partition().region(),
+                List.of(),
+                "",
+                Timestamps.BEGINNING);
+    }
+
+    @Override
+    public List<? extends Channel> getChannels() {
+        return channels;
+    }
+
+    @Override
+    public long getStableLimit() {
+        return view.getFenceTime(key.membershipVersion());
+    }
+
+    @Override
+    public long findStepEnd(long from, long limit, int maxRowCount) {
+        return from >= key.rowsEnd() ? limit : view.findStepEnd(from, limit, maxRowCount);
+    }
+
+    @Override
+    public List<MissingInput> read(long from, long to, Pipeline pipeline) {
+        if (from < view.getRetainedFrom()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "this member of " + key.partition() + " has no rows before "
+                            + Timestamps.format(view.getRetainedFrom()));
+        }
+        Batch rows = from < key.rowsEnd() ? view.read(from, Math.min(to, key.rowsEnd())) : Batch.EMPTY;
+        if (!rows.isEmpty()) {
+            pipeline.accept(0, rows);
+        }
+        return to <= union.getStableFrontier() ? List.of() : findMissing(new Span(from, to));
+    }
+
+    @Override
+    public void onReceive(int[] streamIndexes, long from, long to, long originNanos) {
+        if (Arrays.stream(streamIndexes).anyMatch(key.streamIndexes()::get)) {
+            cachedSpan = null;
+            boolean isLive = originNanos != PartitionView.NO_ORIGIN;
+            union.recordChange(new Span(from, to), isLive);
+            union.recordBoundary(from, to, isLive ? originNanos : OriginTimeline.NO_ORIGIN);
+        }
+    }
+
+    @Override
+    public void onCommit() {
+        cachedSpan = null;
+        union.scheduleRefresh();
+    }
+
+    @Override
+    public void onReset() {
+        resetListener.run();
+    }
+
+    private List<MissingInput> findMissing(Span span) {
+        if (!span.equals(cachedSpan)) {
+            List<MissingInput> absent = describeStreams(
+                    MissingInput.Cause.ABSENT,
+                    stream -> stream.getCommittedFrontier() < span.to()
+                            && !stream.isReceived(Math.max(span.from(), stream.getCommittedFrontier()), span.to()));
+            cachedMissing = absent.isEmpty()
+                    ? describeStreams(
+                            MissingInput.Cause.UNCOMMITTED, stream -> stream.getCommittedFrontier() < span.to())
+                    : absent;
+            cachedSpan = span;
+        }
+        return cachedMissing;
+    }
+
+    private List<MissingInput> describeStreams(
+            MissingInput.Cause cause, Predicate<PartitionView.StreamView> isMissing) {
+        Set<String> sites = new LinkedHashSet<>();
+        long since = Timestamps.END;
+        for (StreamChannel channel : channels) {
+            if (isMissing.test(channel.stream())) {
+                sites.add(channel.stream().getDefinition().getSiteOrName());
+                since = Math.min(since, channel.getStableFrontier());
+            }
+        }
+        return sites.isEmpty()
+                ? List.of()
+                : List.of(new MissingInput(
+                        cause, key.partition().table(), key.partition().region(), List.copyOf(sites), "", since));
+    }
+}

@@ -1,0 +1,252 @@
+package org.australis.cluster.fragment;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dpc.FragmentInput;
+import org.australis.dpc.SUnion;
+import org.australis.engine.Pipeline;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.exchange.FeedReceiver;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.FeedId;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.australis.protocol.feed.Segment;
+import org.jspecify.annotations.Nullable;
+
+/** The channels of a stage replica for one version of its tables' streams, with their SUnion. */
+final class StageInputs implements FragmentInput, FeedReceiver.Listener {
+    /** A scan that is this far behind the other inputs is also requested from another ingest member. */
+    private static final long LAG_NANOS = 600 * Timestamps.MILLISECOND;
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final DeployedQuery query;
+    private final FragmentId id;
+    private final String directory;
+    private final long start;
+    private final Consumer<RuntimeException> failureListener;
+    private final List<InputChannel> channels = new ArrayList<>();
+    /** The tables of scans that match no stream yet. They hold the stable frontier back like a silent channel. */
+    private final List<MissingInput> emptyScans = new ArrayList<>();
+
+    private final Map<Integer, Long> membershipVersionsByScan = new TreeMap<>();
+    private final SUnion union;
+
+    /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
+    StageInputs(
+            Endpoint endpoint,
+            Catalog catalog,
+            DeployedQuery query,
+            FragmentId id,
+            long start,
+            Consumer<RuntimeException> failureListener) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.query = query;
+        this.id = id;
+        this.start = start;
+        this.failureListener = failureListener;
+        directory = id.toDirectory() + "/spool";
+        endpoint.storage().delete(directory);
+        union = new SUnion(
+                endpoint.environment(),
+                this,
+                query.getEntry().stages().get(id.stage()).deadlineNanos());
+        List<QueryPlan.StageInput> producers = query.getStage(id.stage()).inputs();
+        for (int port = 0; port < producers.size(); port++) {
+            if (producers.get(port).scan()) {
+                addScanChannels(port, producers.get(port).index());
+            } else {
+                addStageChannels(port, producers.get(port).index());
+            }
+        }
+    }
+
+    SUnion getUnion() {
+        return union;
+    }
+
+    /** Returns whether the catalog has resolved a fence since the channels were created. */
+    boolean isOutdated() {
+        return membershipVersionsByScan.entrySet().stream()
+                .anyMatch(entry -> query.getTable(entry.getKey()).membershipVersion() != entry.getValue());
+    }
+
+    void updateReplicas() {
+        channels.forEach(InputChannel::updateReplicas);
+    }
+
+    void poll() {
+        channels.forEach(channel -> channel.getReceiver().poll(union.isLagging(channel.getLiveFrontier(), LAG_NANOS)));
+    }
+
+    /** Returns the unreachable input if no input can arrive; otherwise an empty list. */
+    List<MissingInput> findStallCause() {
+        List<MissingInput> causes = new ArrayList<>(emptyScans);
+        for (InputChannel channel : channels) {
+            if (channel.getStableFrontier() != Timestamps.END) {
+                List<MissingInput> cause =
+                        channel.getReceiver().findStallCause(query.getStallTimeoutNanos(), channel.describeAbsence());
+                if (cause.isEmpty()) {
+                    return cause;
+                }
+                causes.addAll(cause);
+            }
+        }
+        return MissingInputs.merge(causes);
+    }
+
+    /** Returns why a producer has failed for good, or null. */
+    @Nullable
+    String findUpstreamFailure() {
+        for (InputChannel channel : channels) {
+            String failure = channel.getReceiver().findFailure();
+            if (failure != null) {
+                return failure;
+            }
+        }
+        return null;
+    }
+
+    /** Returns whether a producer no longer has input that this replica needs. */
+    boolean isTrimmed() {
+        return channels.stream()
+                .anyMatch(channel -> channel.getReceiver().findRetainedFrom() > channel.getStableFrontier());
+    }
+
+    void reportCheckpoint(long time) {
+        channels.forEach(channel -> channel.getReceiver().reportCheckpoint(time));
+    }
+
+    void trim(long time) {
+        channels.forEach(channel -> channel.getFeed().trim(time));
+    }
+
+    void close() {
+        union.close();
+        channels.forEach(InputChannel::close);
+        endpoint.storage().delete(directory);
+    }
+
+    @Override
+    public List<? extends Channel> getChannels() {
+        return channels;
+    }
+
+    @Override
+    public long getStableLimit() {
+        return emptyScans.isEmpty() ? Timestamps.END : start;
+    }
+
+    @Override
+    public long findStepEnd(long from, long limit, int maxRowCount) {
+        long end = limit;
+        for (InputChannel channel : channels) {
+            end = channel.getFeed().findStepEnd(from, end, maxRowCount / channels.size() + 1);
+        }
+        return end;
+    }
+
+    @Override
+    public List<MissingInput> read(long from, long to, Pipeline pipeline) {
+        List<MissingInput> missing = new ArrayList<>(emptyScans);
+        channels.forEach(channel -> channel.read(from, to, pipeline, missing));
+        return missing;
+    }
+
+    @Override
+    public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
+        changedSpans.forEach(span -> union.recordChange(span, isLive));
+        union.recordBoundary(segment.from(), segment.to(), originNanos);
+    }
+
+    @Override
+    public void onStorageFailure(RuntimeException error) {
+        failureListener.accept(error);
+    }
+
+    private void addStageChannels(int port, int stage) {
+        for (int index = 0; index < query.getStage(stage).partitionCount(); index++) {
+            int partition = index;
+            addChannel(
+                    port,
+                    new FeedId.Stage(id.queryId(), stage, partition, id.partition()),
+                    FeedReceiver.Mode.ALL_REPLICAS,
+                    query.describeFragment(MissingInput.Cause.ABSENT, stage, partition),
+                    () -> query.getReplicas(stage, partition));
+        }
+    }
+
+    private void addScanChannels(int port, int scan) {
+        TableEntry table = query.getTable(scan);
+        String tableName = query.getScan(scan).table();
+        membershipVersionsByScan.put(scan, table.membershipVersion());
+        Map<String, Set<String>> sitesByRegion = new TreeMap<>();
+        Map<String, Integer> streamCountsByRegion = new HashMap<>();
+        for (TableEntry.Stream stream : table.streams()) {
+            streamCountsByRegion.merge(stream.region(), 1, Integer::sum);
+            if (query.readsStream(scan, stream, table.membershipVersion())) {
+                sitesByRegion
+                        .computeIfAbsent(stream.region(), _ -> new LinkedHashSet<>())
+                        .add(stream.getSiteOrName());
+            }
+        }
+        if (sitesByRegion.isEmpty()) {
+            emptyScans.add(new MissingInput(MissingInput.Cause.ABSENT, tableName, "", List.of(), "", start));
+        }
+        sitesByRegion.forEach((region, sites) -> addChannel(
+                port,
+                new FeedId.Scan(
+                        id.queryId(),
+                        scan,
+                        region,
+                        id.partition(),
+                        table.membershipVersion(),
+                        streamCountsByRegion.getOrDefault(region, 0)),
+                FeedReceiver.Mode.FIRST_HEALTHY,
+                new MissingInput(MissingInput.Cause.ABSENT, tableName, region, List.copyOf(sites), "", start),
+                () -> listMembersByPreference(new PartitionId(tableName, region))));
+    }
+
+    private void addChannel(
+            int port,
+            FeedId feedId,
+            FeedReceiver.Mode mode,
+            MissingInput producer,
+            Supplier<List<String>> replicaSupplier) {
+        Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), start);
+        channels.add(new InputChannel(
+                port, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producer, replicaSupplier));
+    }
+
+    /** Puts the home members first, in an order that differs between chains, so that one failure delays one chain. */
+    private List<String> listMembersByPreference(PartitionId partition) {
+        PartitionEntry entry = catalog.getSnapshot().find(PartitionEntry.KIND, partition.toString());
+        if (entry == null) {
+            return List.of();
+        }
+        List<String> homeNodes = endpoint.config().listNodeNames(partition.region());
+        List<String> members = new ArrayList<>(
+                entry.members().stream().filter(homeNodes::contains).sorted().toList());
+        Collections.rotate(
+                members, query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name()));
+        entry.members().stream().filter(member -> !homeNodes.contains(member)).forEach(members::add);
+        return members;
+    }
+}

@@ -1,0 +1,281 @@
+package org.australis.cluster.fragment;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.dpc.Bucket;
+import org.australis.dpc.Fragment;
+import org.australis.dpc.FragmentProgram;
+import org.australis.dpc.Lane;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.exchange.BacklogSender;
+import org.australis.protocol.exchange.FeedCursor;
+import org.australis.protocol.exchange.LiveBroadcaster;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.Segment;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a stage's fragment, from its recovery until it is closed. A disk fault replaces it with a new one. */
+final class StageReplica implements FeedProvider, Fragment.Output {
+    private static final Logger LOG = LoggerFactory.getLogger(StageReplica.class);
+    private static final long CHECKPOINT_PERIOD_NANOS = 10 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final ConsumerCheckpoints consumerCheckpoints;
+    private final DeployedQuery query;
+    private final FragmentId id;
+    private final QueryPlan.StageInput step;
+    private final FragmentProgram program;
+    private final ReplicaStore store;
+    private final Lane stableLane;
+    private final ReplicaRecovery recovery;
+    private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
+    private @Nullable StageInputs inputs;
+    private @Nullable Fragment fragment;
+    private List<MissingInput> stalledOn = List.of();
+    private long checkpointTime;
+    private long nextCheckpointNanos;
+    private boolean savingCheckpoint;
+    private String failure = "";
+    private boolean closed;
+
+    StageReplica(
+            Endpoint endpoint,
+            Catalog catalog,
+            ConsumerCheckpoints consumerCheckpoints,
+            DeployedQuery query,
+            FragmentId id) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.consumerCheckpoints = consumerCheckpoints;
+        this.query = query;
+        this.id = id;
+        step = new QueryPlan.StageInput(false, id.stage());
+        program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
+        ReplicaStore.Recovered recovered = ReplicaStore.recover(endpoint.storage(), id);
+        if (recovered == null) {
+            store = ReplicaStore.createEmpty(
+                    endpoint.storage(), id, 0, Collections.nCopies(query.countOutputs(step), program.start()));
+            stableLane = Lane.createEmpty(program, program.start());
+        } else {
+            store = recovered.store();
+            stableLane = new Lane(
+                    program,
+                    program.factory()
+                            .restore(new WireReader(recovered.checkpoint().state())),
+                    recovered.checkpoint().cursor());
+        }
+        checkpointTime = stableLane.getCursor();
+        nextCheckpointNanos =
+                endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
+        recovery = new ReplicaRecovery(endpoint, query, id, store.getGeneration(), recovered != null);
+        store.getOutputs()
+                .forEach(output -> broadcasters.add(new LiveBroadcaster(endpoint, output.getStableFrontier())));
+    }
+
+    /** Starts the replica, or adapts it to a change of the catalog. */
+    void applyCatalog() {
+        if (closed || !failure.isEmpty()) {
+            return;
+        }
+        if (query.getEntry().dropped()) {
+            stop("query " + query.getEntry().name() + " was dropped");
+            nextCheckpointNanos = 0;
+            return;
+        }
+        if (inputs == null || inputs.isOutdated()) {
+            closeInputs();
+            StageInputs newInputs =
+                    new StageInputs(endpoint, catalog, query, id, stableLane.getCursor(), this::onFailure);
+            newInputs.reportCheckpoint(checkpointTime);
+            inputs = newInputs;
+            fragment = new Fragment(
+                    endpoint.environment(), program, newInputs.getUnion(), stableLane, Fragment.Backlog.PROCESS, this);
+            fragment.start();
+        }
+        inputs.updateReplicas();
+    }
+
+    void poll() {
+        StageInputs currentInputs = inputs;
+        if (currentInputs != null) {
+            currentInputs.poll();
+            stalledOn = currentInputs.findStallCause();
+            broadcasters.forEach(broadcaster -> broadcaster.setStalledOn(stalledOn));
+            String upstreamFailure = currentInputs.findUpstreamFailure();
+            if (upstreamFailure != null) {
+                stop(upstreamFailure);
+            }
+        }
+        if (recovery.poll(stableLane.getCursor(), inputs != null && inputs.isTrimmed())) {
+            LOG.info("Copied the state of {} from a peer", getName());
+            close();
+        } else if (!savingCheckpoint
+                && stableLane.getCursor() > checkpointTime
+                && isStateUsable()
+                && endpoint.monotonicNanos() >= nextCheckpointNanos) {
+            saveCheckpoint();
+        }
+    }
+
+    /** Returns the current state if this replica's checkpoint is beyond {@code peerCursor}; otherwise null. */
+    @Nullable
+    Checkpoint captureStateAheadOf(long peerCursor) {
+        boolean isAhead = checkpointTime > peerCursor && isStateUsable();
+        return isAhead
+                ? Checkpoint.capture(
+                        stableLane,
+                        store.getOutputs().stream()
+                                .map(output -> Math.min(output.getRetainedFrom(), stableLane.getCursor()))
+                                .toList())
+                : null;
+    }
+
+    ClusterStatus.FragmentStatus getStatus() {
+        Feed output = store.getOutputs().getFirst();
+        FeedState state = fragment == null || !stalledOn.isEmpty() ? FeedState.STALLED : fragment.getState();
+        boolean isTrimmed = inputs != null && inputs.isTrimmed();
+        return new ClusterStatus.FragmentStatus(
+                id.queryId(),
+                id.stage(),
+                id.partition(),
+                endpoint.name(),
+                state,
+                output.getStableFrontier(),
+                output.getLiveFrontier(),
+                stalledOn.isEmpty() ? output.getMissingAtLiveFrontier() : stalledOn,
+                stableLane.getPipeline().estimateStateBytes(),
+                stableLane.getPipeline().getErrorCount(),
+                isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure);
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+        closeInputs();
+        recovery.close();
+        broadcasters.forEach(LiveBroadcaster::close);
+        store.close();
+    }
+
+    @Override
+    public LiveBroadcaster getBroadcaster(int output) {
+        return broadcasters.get(output);
+    }
+
+    @Override
+    public BacklogSender.Cursor openCursor(int output, long from, long to) {
+        return new FeedCursor(store.getOutputs().get(output), from, to, this::isClosed, this::onFailure);
+    }
+
+    @Override
+    public void emit(Bucket bucket, long originNanos, boolean isRevision) {
+        List<Segment> segments = query.partitionOutput(step, broadcasters.size(), bucket);
+        for (int index = 0; index < segments.size(); index++) {
+            Feed output = store.getOutputs().get(index);
+            Segment segment = segments.get(index);
+            if (segment.to() > output.getStableFrontier()
+                    && (!output.accept(segment, true).isEmpty() || segment.isStable())) {
+                broadcasters.get(index).publish(segment, originNanos, isRevision);
+            }
+        }
+        if (bucket.missing().isEmpty() && inputs != null) {
+            inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
+        }
+    }
+
+    @Override
+    public void onFailure(RuntimeException error) {
+        if (closed) {
+            return;
+        }
+        if (FragmentFailures.isPermanent(error)) {
+            stop(FragmentFailures.report(getName(), error));
+            return;
+        }
+        LOG.warn("Restarting {} from its checkpoint: {}", getName(), error.getMessage());
+        close();
+    }
+
+    private String getName() {
+        return program.identity().fragment();
+    }
+
+    /** After a failure, the pipeline may be in the middle of a step, or its last output may not have been logged. */
+    private boolean isStateUsable() {
+        return !closed
+                && !stableLane.isInterrupted()
+                && store.getOutputs().stream().allMatch(output -> output.getStableFrontier() >= stableLane.getCursor());
+    }
+
+    private void stop(String reason) {
+        failure = reason;
+        closeInputs();
+        broadcasters.forEach(broadcaster -> broadcaster.announceFailure(reason));
+    }
+
+    private void closeInputs() {
+        if (fragment != null) {
+            fragment.close();
+            fragment = null;
+        }
+        if (inputs != null) {
+            inputs.close();
+            inputs = null;
+        }
+    }
+
+    private void saveCheckpoint() {
+        long cursor = stableLane.getCursor();
+        List<Long> retainedFrom = new ArrayList<>();
+        for (Feed output : store.getOutputs()) {
+            retainedFrom.add(
+                    Math.max(output.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
+        }
+        savingCheckpoint = true;
+        try {
+            Futures.addCallbacks(
+                    store.save(Checkpoint.capture(stableLane, retainedFrom)),
+                    _ -> onCheckpointSaved(cursor),
+                    this::onFailure);
+        } catch (UncheckedIOException exception) {
+            onFailure(exception);
+        }
+    }
+
+    private void onCheckpointSaved(long cursor) {
+        savingCheckpoint = false;
+        checkpointTime = cursor;
+        nextCheckpointNanos = endpoint.monotonicNanos() + CHECKPOINT_PERIOD_NANOS;
+        if (inputs != null) {
+            inputs.reportCheckpoint(cursor);
+        }
+    }
+
+    /** Returns the start of the output that consumers or the record still need. */
+    private long findNeededFrom(int output, long cursor) {
+        int consumerStage = query.findConsumerStage(step);
+        if (consumerStage >= 0) {
+            return consumerCheckpoints.findOldest(query, consumerStage, output);
+        }
+        return cursor == Timestamps.END
+                ? Timestamps.BEGINNING
+                : Timestamps.subtract(cursor, query.getEntry().retentionNanos());
+    }
+}

@@ -1,0 +1,30 @@
+package org.australis.dpc;
+
+import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.Pipeline;
+import org.australis.protocol.feed.MissingInput;
+
+/** The stored input of a fragment: the streams of a scan, or the upstream feeds of a stage. */
+public interface FragmentInput {
+    /** The progress of one stream or upstream feed. */
+    interface Channel {
+        long getStableFrontier();
+
+        /** Returns the largest boundary received, stable or not. */
+        long getLiveFrontier();
+    }
+
+    List<? extends Channel> getChannels();
+
+    /** Returns a time beyond which no output may be stable yet, whatever the channels' frontiers. */
+    default long getStableLimit() {
+        return Timestamps.END;
+    }
+
+    /** Returns a time in {@code (from, limit]} up to which there are about {@code maxRowCount} rows or fewer. */
+    long findStepEnd(long from, long limit, int maxRowCount);
+
+    /** Passes the best known rows of {@code [from, to)} to the pipeline, and returns what keeps them from being stable. */
+    List<MissingInput> read(long from, long to, Pipeline pipeline);
+}

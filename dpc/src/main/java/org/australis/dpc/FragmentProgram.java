@@ -1,0 +1,19 @@
+package org.australis.dpc;
+
+import org.australis.core.time.Timestamps;
+import org.australis.engine.PipelineFactory;
+import org.australis.protocol.feed.MissingInput;
+
+/**
+ * What a fragment computes.
+ *
+ * @param start the query's start; earlier input is never read
+ * @param lookback how far back input can affect output, or {@code Timestamps.END}
+ * @param identity names this fragment in output that is tentative only because its stable lane is behind
+ */
+public record FragmentProgram(PipelineFactory factory, long start, long lookback, MissingInput identity) {
+    /** Returns the time from which an empty pipeline must read in order to be right from {@code outputFrom} on. */
+    public long findWarmUpStart(long outputFrom) {
+        return Math.max(start, Timestamps.subtract(outputFrom, lookback));
+    }
+}

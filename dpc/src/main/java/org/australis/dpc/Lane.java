@@ -1,0 +1,106 @@
+package org.australis.dpc;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.Pipeline;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
+
+/** One instance of a fragment's operators with a cursor. Output before {@code outputFrom} only warms up its state. */
+public final class Lane {
+    private static final int STEP_ROW_COUNT = 8192;
+
+    private final FragmentProgram program;
+    private final Pipeline pipeline;
+    /** The end of the last span from which each input was absent. It affects output for one lookback beyond that. */
+    private final Map<MissingInput, Long> absentUntil = new LinkedHashMap<>();
+
+    private final long outputFrom;
+    private long cursor;
+    private boolean interrupted;
+
+    /** Continues a pipeline that has been advanced to {@code cursor}. */
+    public Lane(FragmentProgram program, Pipeline pipeline, long cursor) {
+        this(program, pipeline, cursor, cursor);
+    }
+
+    private Lane(FragmentProgram program, Pipeline pipeline, long cursor, long outputFrom) {
+        this.program = program;
+        this.pipeline = pipeline;
+        this.cursor = cursor;
+        this.outputFrom = outputFrom;
+    }
+
+    /** Creates a lane from empty state, one lookback before {@code outputFrom}. */
+    public static Lane createEmpty(FragmentProgram program, long outputFrom) {
+        return new Lane(program, program.factory().create(), program.findWarmUpStart(outputFrom), outputFrom);
+    }
+
+    /** Creates a lane that emits from a time at or after this lane's output frontier, by the cheaper of fork and warm-up. */
+    Lane branch(long newOutputFrom) {
+        return program.findWarmUpStart(newOutputFrom) > cursor
+                ? createEmpty(program, newOutputFrom)
+                : new Lane(program, pipeline.fork(), cursor, newOutputFrom);
+    }
+
+    public Pipeline getPipeline() {
+        return pipeline;
+    }
+
+    /** Returns the time before which all input has been read. */
+    public long getCursor() {
+        return cursor;
+    }
+
+    /** Returns whether a step has thrown, which leaves the pipeline between two boundaries. */
+    public boolean isInterrupted() {
+        return interrupted;
+    }
+
+    /** Returns the start of the next bucket that the lane emits. */
+    public long getOutputFrontier() {
+        return Math.max(cursor, outputFrom);
+    }
+
+    /**
+     * Processes a bounded amount of input before {@code limit}, which is beyond the output frontier.
+     *
+     * @param stableFrontier the time up to which this lane's output is stable
+     * @return the output, or null during warm-up
+     */
+    public @Nullable Bucket step(FragmentInput input, long limit, long stableFrontier) {
+        long from = cursor;
+        long stepLimit = from < outputFrom ? outputFrom : limit;
+        long to = input.findStepEnd(
+                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, STEP_ROW_COUNT);
+        interrupted = true;
+        List<MissingInput> missing = input.read(from, to, pipeline);
+        Batch rows = pipeline.advance(to);
+        cursor = to;
+        interrupted = false;
+        List<MissingInput> outputMissing = to <= stableFrontier ? List.of() : trackMissing(missing, from, to);
+        return from < outputFrom ? null : new Bucket(from, to, rows, outputMissing);
+    }
+
+    private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to) {
+        List<MissingInput> causes = new ArrayList<>();
+        for (MissingInput entry : missing) {
+            if (entry.cause() == MissingInput.Cause.ABSENT) {
+                absentUntil.put(entry, to);
+            } else if (entry.cause() == MissingInput.Cause.UNCOMMITTED) {
+                causes.add(entry);
+            }
+        }
+        absentUntil.values().removeIf(until -> Timestamps.add(until, program.lookback()) <= from);
+        causes.addAll(absentUntil.keySet());
+        if (!causes.isEmpty()) {
+            return MissingInputs.merge(causes);
+        }
+        return missing.isEmpty() ? List.of(program.identity().withSince(outputFrom)) : MissingInputs.merge(missing);
+    }
+}

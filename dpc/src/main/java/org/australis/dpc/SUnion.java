@@ -1,0 +1,151 @@
+package org.australis.dpc;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.feed.OriginTimeline;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The serializing input operator. It reduces the boundaries of all channels to one stable and one tentative frontier,
+ * at which lanes cut their buckets. Rows need no order inside a bucket, because operators do not depend on it.
+ * Fragments that have the same input and deadline share one instance.
+ */
+public final class SUnion {
+    /** A fragment that reads through this union. */
+    interface Listener {
+        void onFrontierChange();
+
+        void onInputChange(Span span, boolean isLive);
+    }
+
+    private final Environment environment;
+    private final FragmentInput input;
+    private final OriginTimeline timeline;
+    private final Set<Listener> listeners = new LinkedHashSet<>();
+    private long stableFrontier = Timestamps.BEGINNING;
+    private long tentativeFrontier = Timestamps.BEGINNING;
+    private boolean late;
+    private boolean refreshScheduled;
+    private Scheduler.@Nullable Timer deadlineTimer;
+    private long timerNanos = Long.MAX_VALUE;
+    private boolean closed;
+
+    /** Creates a union that waits for a channel until other input is {@code deadlineNanos} old. */
+    public SUnion(Environment environment, FragmentInput input, long deadlineNanos) {
+        this.environment = environment;
+        this.input = input;
+        timeline = new OriginTimeline(deadlineNanos);
+    }
+
+    /** Records that a channel has received a span, which its source sent at {@code originNanos}. */
+    public void recordBoundary(long from, long to, long originNanos) {
+        timeline.record(from, to, originNanos);
+        scheduleRefresh();
+    }
+
+    /** Records that the rows of a span have changed, so that a lane that has read it can be revised. */
+    public void recordChange(Span span, boolean isLive) {
+        if (span.from() < tentativeFrontier) {
+            listeners.forEach(listener -> listener.onInputChange(span, isLive));
+        }
+    }
+
+    /** Recomputes the frontiers after the events of this turn of the event loop. */
+    public void scheduleRefresh() {
+        if (!refreshScheduled) {
+            refreshScheduled = true;
+            environment.scheduler().execute(this::refresh);
+        }
+    }
+
+    /** Returns the end of the span that is stable on every channel. */
+    public long getStableFrontier() {
+        return stableFrontier;
+    }
+
+    /** Returns whether a boundary beyond {@code frontier} was sent more than {@code ageNanos} ago. */
+    public boolean isLagging(long frontier, long ageNanos) {
+        long origin = timeline.findOrigin(frontier);
+        return frontier < timeline.getOverdueFrontier()
+                || (origin != OriginTimeline.NO_ORIGIN && environment.clock().monotonicNanos() - origin > ageNanos);
+    }
+
+    public void close() {
+        closed = true;
+        if (deadlineTimer != null) {
+            deadlineTimer.cancel();
+        }
+    }
+
+    /** Returns how far a tentative lane may read: it waits for each channel that has not missed a deadline. */
+    long getTentativeFrontier() {
+        return tentativeFrontier;
+    }
+
+    FragmentInput getInput() {
+        return input;
+    }
+
+    OriginTimeline getTimeline() {
+        return timeline;
+    }
+
+    void addListener(Listener listener) {
+        listeners.add(listener);
+        refresh();
+    }
+
+    void removeListener(Listener listener) {
+        listeners.remove(listener);
+    }
+
+    private void refresh() {
+        refreshScheduled = false;
+        if (closed) {
+            return;
+        }
+        timeline.advanceClock(environment.clock().monotonicNanos());
+        long overdueFrontier = timeline.getOverdueFrontier();
+        long stable = input.getStableLimit();
+        long available = timeline.getLiveFrontier();
+        for (FragmentInput.Channel channel : input.getChannels()) {
+            stable = Math.min(stable, channel.getStableFrontier());
+            long live = channel.getLiveFrontier();
+            if (live >= overdueFrontier) {
+                available = Math.min(available, live);
+            }
+        }
+        boolean nowLate = overdueFrontier > stable;
+        boolean changed = stable > stableFrontier || available > tentativeFrontier || nowLate != late;
+        stableFrontier = Math.max(stableFrontier, stable);
+        tentativeFrontier = Math.max(tentativeFrontier, available);
+        late = nowLate;
+        armDeadlineTimer();
+        if (changed) {
+            List.copyOf(listeners).forEach(Listener::onFrontierChange);
+        }
+    }
+
+    /** A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary. */
+    private void armDeadlineTimer() {
+        long deadlineNanos = timeline.findNextDeadline(stableFrontier);
+        if (deadlineNanos >= timerNanos) {
+            return;
+        }
+        if (deadlineTimer != null) {
+            deadlineTimer.cancel();
+        }
+        timerNanos = deadlineNanos;
+        deadlineTimer = environment
+                .scheduler()
+                .schedule(Math.max(0, deadlineNanos - environment.clock().monotonicNanos()), () -> {
+                    timerNanos = Long.MAX_VALUE;
+                    refresh();
+                });
+    }
+}

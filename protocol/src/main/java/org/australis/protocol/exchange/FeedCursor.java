@@ -1,0 +1,65 @@
+package org.australis.protocol.exchange;
+
+import java.io.UncheckedIOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.australis.core.AustralisException;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.FeedMessage;
+import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
+import org.australis.protocol.session.Session;
+
+/** Answers a fetch from a stored feed. */
+public final class FeedCursor implements BacklogSender.Cursor {
+    private static final int STEP_ROW_COUNT = 2048;
+
+    private final Feed feed;
+    private final long end;
+    private final BooleanSupplier isClosed;
+    private final Consumer<RuntimeException> failureListener;
+    private long position;
+
+    /** Creates a cursor on a feed that stays readable until {@code isClosed}. A read error goes to {@code failureListener}. */
+    public FeedCursor(
+            Feed feed, long from, long to, BooleanSupplier isClosed, Consumer<RuntimeException> failureListener) {
+        this.isClosed = isClosed;
+        this.failureListener = failureListener;
+        this.feed = feed;
+        position = from;
+        end = to;
+    }
+
+    @Override
+    public long getPosition() {
+        return position;
+    }
+
+    @Override
+    public boolean sendNext(Session session) {
+        if (isClosed.getAsBoolean()) {
+            session.close();
+            return false;
+        }
+        if (position >= end) {
+            session.send(new FeedMessage.FetchDone()::write);
+            return false;
+        }
+        if (position < feed.getRetainedFrom()) {
+            session.send(new FeedMessage.Trimmed(feed.getRetainedFrom())::write);
+            return false;
+        }
+        long stepEnd = feed.findStepEnd(position, end, STEP_ROW_COUNT);
+        try {
+            for (Segment segment : feed.read(position, stepEnd)) {
+                session.send(new FeedMessage.Data(segment, OriginTimeline.NO_ORIGIN, true)::write);
+            }
+        } catch (AustralisException | UncheckedIOException exception) {
+            session.close();
+            failureListener.accept(exception);
+            return false;
+        }
+        position = stepEnd;
+        return true;
+    }
+}

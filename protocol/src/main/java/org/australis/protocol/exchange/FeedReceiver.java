@@ -1,0 +1,254 @@
+package org.australis.protocol.exchange;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.FeedId;
+import org.australis.protocol.feed.FeedRequest;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a producer's feed into a local one, merging what the producer's replicas send. The owner calls {@link #poll}
+ * about every 50 to 100 ms.
+ */
+public final class FeedReceiver {
+    /** Three heartbeat intervals and some jitter. */
+    private static final long HEDGE_SILENCE_NANOS = 350 * Timestamps.MILLISECOND;
+
+    private static final long HEDGE_RELEASE_NANOS = Timestamps.SECOND;
+    /** How long a tentative segment waits for the better version that another replica is likely to send. */
+    private static final long WORSE_SEGMENT_DELAY_NANOS = 300 * Timestamps.MILLISECOND;
+
+    /** Which of the producer's replicas send live segments. */
+    public enum Mode {
+        /** All of them, so that a failure costs no time. For thin feeds. */
+        ALL_REPLICAS,
+        /** The first in the list, and the next ones while it does not deliver. For scans. */
+        FIRST_HEALTHY
+    }
+
+    /** Learns of changes of the local feed. */
+    public interface Listener {
+        /**
+         * A segment has been merged.
+         *
+         * @param changedSpans the result of {@link Feed#accept}
+         * @param originNanos on the local clock, or {@link OriginTimeline#NO_ORIGIN}
+         * @param isLive false for fetched backlog
+         */
+        void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive);
+
+        /** The local feed cannot be written or read. The receiver has closed itself. */
+        void onStorageFailure(RuntimeException error);
+    }
+
+    private final Endpoint endpoint;
+    private final FeedId feedId;
+    private final Feed feed;
+    private final Mode mode;
+    private final Listener listener;
+    private final BacklogFetcher fetcher;
+    private List<String> replicaNames = List.of();
+    private List<Upstream> upstreams = List.of();
+    private long checkpointTime = Timestamps.BEGINNING;
+    private long lastHedgeNanos;
+    private boolean closed;
+
+    public FeedReceiver(Endpoint endpoint, FeedId feedId, Feed feed, Mode mode, Listener listener) {
+        this.endpoint = endpoint;
+        this.feedId = feedId;
+        this.feed = feed;
+        this.mode = mode;
+        this.listener = listener;
+        fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
+    }
+
+    /** Sets the producer's replicas, in order of preference. */
+    public void setReplicas(List<String> nodeNames) {
+        if (!closed && !nodeNames.equals(replicaNames)) {
+            replicaNames = nodeNames;
+            lastHedgeNanos = endpoint.monotonicNanos();
+            // A replica that delivers is kept until the ones before it in the new order have taken over.
+            int count = mode == Mode.ALL_REPLICAS ? nodeNames.size() : 1;
+            for (Upstream upstream : upstreams) {
+                count = Math.max(count, nodeNames.indexOf(upstream.getNodeName()) + 1);
+            }
+            subscribeToFirst(count);
+        }
+    }
+
+    /**
+     * Reacts to failed replicas.
+     *
+     * @param isLagging whether the consumer's other inputs are well ahead of this one
+     */
+    public void poll(boolean isLagging) {
+        if (closed) {
+            return;
+        }
+        if (mode == Mode.FIRST_HEALTHY) {
+            updateHedge(isLagging);
+        }
+        fetcher.poll(upstreams);
+    }
+
+    /** Tells the producer that it may discard its output before {@code time}. */
+    public void reportCheckpoint(long time) {
+        checkpointTime = time;
+        upstreams.forEach(upstream -> upstream.send(new FeedRequest.Checkpoint(time)));
+    }
+
+    /**
+     * Returns an empty list if input can arrive. Otherwise returns what a replica is stalled on or, if none has been heard
+     * from within the timeout, {@code producer}.
+     */
+    public List<MissingInput> findStallCause(long timeoutNanos, MissingInput producer) {
+        List<MissingInput> cause = List.of(producer);
+        for (Upstream upstream : upstreams) {
+            if (upstream.isConnecting() || upstream.isProducing(timeoutNanos)) {
+                return List.of();
+            }
+            if (upstream.isResponsive(timeoutNanos) && !upstream.getStalledOn().isEmpty()) {
+                cause = upstream.getStalledOn();
+            }
+        }
+        return cause;
+    }
+
+    /** Returns the reason if every replica has failed and their stable output has been received; otherwise null. */
+    public @Nullable String findFailure() {
+        String reason = null;
+        for (Upstream upstream : upstreams) {
+            reason = upstream.getFailure();
+            if (reason == null || upstream.getStableFrontier() > feed.getStableFrontier()) {
+                return null;
+            }
+        }
+        return upstreams.size() == replicaNames.size() ? reason : null;
+    }
+
+    /** Returns the earliest time that the responsive replicas can serve, as far as their refusals have shown. */
+    public long findRetainedFrom() {
+        return upstreams.stream()
+                .filter(upstream -> upstream.isConnecting() || upstream.isResponsive(HEDGE_SILENCE_NANOS))
+                .mapToLong(Upstream::getRetainedFrom)
+                .min()
+                .orElse(Timestamps.BEGINNING);
+    }
+
+    public boolean areAllReplicasResponsive() {
+        return upstreams.stream().allMatch(upstream -> upstream.isResponsive(HEDGE_SILENCE_NANOS));
+    }
+
+    public void close() {
+        closed = true;
+        fetcher.close();
+        subscribeToFirst(0);
+    }
+
+    void subscribe(Upstream upstream) {
+        upstream.send(new FeedRequest.Subscribe(feedId, feed.getStableFrontier()));
+        if (checkpointTime != Timestamps.BEGINNING) {
+            upstream.send(new FeedRequest.Checkpoint(checkpointTime));
+        }
+    }
+
+    void acceptLive(Segment segment, long originNanos, boolean isRevision) {
+        boolean hasTimeToWait = originNanos == OriginTimeline.NO_ORIGIN
+                || endpoint.monotonicNanos() - originNanos < WORSE_SEGMENT_DELAY_NANOS;
+        if (!segment.isStable() && hasTimeToWait && isBetterVersionLikely(segment)) {
+            endpoint.scheduler()
+                    .schedule(WORSE_SEGMENT_DELAY_NANOS, () -> merge(segment, originNanos, isRevision, true));
+        } else {
+            merge(segment, originNanos, isRevision, true);
+            fetcher.fetchStable(upstreams);
+        }
+    }
+
+    void acceptFetched(Segment segment) {
+        merge(segment, OriginTimeline.NO_ORIGIN, true, false);
+    }
+
+    void acceptProgress(boolean skippedSegments) {
+        if (skippedSegments) {
+            fetcher.recordSkippedSegments(feed.getLiveFrontier());
+        }
+        fetcher.fetchStable(upstreams);
+    }
+
+    private void merge(Segment segment, long originNanos, boolean isRevision, boolean isLive) {
+        if (closed || segment.to() <= feed.getStableFrontier()) {
+            return;
+        }
+        List<Span> changedSpans;
+        try {
+            changedSpans = feed.accept(segment, isRevision);
+        } catch (UncheckedIOException | AustralisException exception) {
+            close();
+            listener.onStorageFailure(exception);
+            return;
+        }
+        listener.onSegment(segment, changedSpans, originNanos, isLive);
+    }
+
+    /** Returns whether a replica with a more complete view is still producing tentative output. */
+    private boolean isBetterVersionLikely(Segment segment) {
+        int weight = MissingInputs.weighAbsentInput(segment.missing());
+        for (Upstream upstream : upstreams) {
+            if (upstream.getAbsentWeight() < weight
+                    && upstream.getLiveFrontier() > feed.getStableFrontier()
+                    && upstream.isProducing(HEDGE_SILENCE_NANOS)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Subscribes to the replicas up to the first healthy one, or to one more if none is healthy. */
+    private void updateHedge(boolean isLagging) {
+        int healthyIndex = 0;
+        while (healthyIndex < upstreams.size() && (isLagging || !isHealthy(upstreams.get(healthyIndex)))) {
+            healthyIndex++;
+        }
+        long now = endpoint.monotonicNanos();
+        if (healthyIndex >= upstreams.size() - 1) {
+            lastHedgeNanos = now;
+        }
+        if (healthyIndex < upstreams.size()) {
+            if (now - lastHedgeNanos > HEDGE_RELEASE_NANOS) {
+                subscribeToFirst(healthyIndex + 1);
+            }
+        } else if (upstreams.size() < replicaNames.size()
+                && !upstreams.getLast().isConnecting()) {
+            subscribeToFirst(upstreams.size() + 1);
+        }
+    }
+
+    private boolean isHealthy(Upstream upstream) {
+        return upstream.isProducing(HEDGE_SILENCE_NANOS) && upstream.getRetainedFrom() <= feed.getStableFrontier();
+    }
+
+    private void subscribeToFirst(int count) {
+        List<Upstream> obsolete = new ArrayList<>(upstreams);
+        List<Upstream> selected = new ArrayList<>();
+        for (String nodeName : replicaNames.subList(0, Math.min(count, replicaNames.size()))) {
+            Upstream upstream = obsolete.stream()
+                    .filter(candidate -> candidate.getNodeName().equals(nodeName))
+                    .findFirst()
+                    .orElseGet(() -> new Upstream(this, endpoint, nodeName));
+            obsolete.remove(upstream);
+            selected.add(upstream);
+        }
+        obsolete.forEach(Upstream::close);
+        upstreams = selected;
+    }
+}

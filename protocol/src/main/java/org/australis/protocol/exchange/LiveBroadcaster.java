@@ -1,0 +1,167 @@
+package org.australis.protocol.exchange;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.feed.FeedMessage;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
+import org.australis.protocol.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pushes one feed's live segments to its subscribers. A short history lets a subscriber that connects or regains credit
+ * continue without a gap. One that falls further behind skips segments, so it delays no one and holds no memory.
+ */
+public final class LiveBroadcaster {
+    private static final long HISTORY_NANOS = 3 * Timestamps.SECOND;
+    private static final long HISTORY_BYTES = 512 << 10;
+
+    private record Entry(FeedMessage.Data message, long publishNanos) {}
+
+    private static final class Subscriber {
+        final long from;
+        long nextSequence;
+        boolean skippedSegments = true;
+        boolean needsProgress = true;
+
+        Subscriber(long from, long nextSequence) {
+            this.from = from;
+            this.nextSequence = nextSequence;
+        }
+    }
+
+    private final Endpoint endpoint;
+    private final Map<Session, Subscriber> subscribers = new LinkedHashMap<>();
+    private final ArrayList<Entry> history = new ArrayList<>();
+    private long firstSequence;
+    private long historyBytes;
+    private long stableFrontier;
+    private long liveFrontier;
+    private boolean pushedLastStableSegment = true;
+    private List<MissingInput> stalledOn = List.of();
+    private @Nullable String failure;
+    private boolean progressScheduled;
+
+    public LiveBroadcaster(Endpoint endpoint, long stableFrontier) {
+        this.endpoint = endpoint;
+        this.stableFrontier = stableFrontier;
+        liveFrontier = stableFrontier;
+    }
+
+    public boolean hasSubscribers() {
+        return !subscribers.isEmpty();
+    }
+
+    public void addSubscriber(Session session, long from) {
+        expireHistory();
+        subscribers.put(session, new Subscriber(from, firstSequence));
+        onWritable(session);
+    }
+
+    public void removeSubscriber(Session session) {
+        subscribers.remove(session);
+    }
+
+    public void onWritable(Session session) {
+        Subscriber subscriber = subscribers.get(session);
+        if (subscriber != null) {
+            sendPending(session, subscriber);
+        }
+    }
+
+    /** Pushes a segment, unless it is stable backlog, which is only announced. */
+    public void publish(Segment segment, long originNanos, boolean isRevision) {
+        if (segment.isStable()) {
+            pushedLastStableSegment =
+                    originNanos != OriginTimeline.NO_ORIGIN || (pushedLastStableSegment && segment.getRowCount() == 0);
+            if (!pushedLastStableSegment) {
+                announceStableFrontier(segment.to());
+                return;
+            }
+            stableFrontier = Math.max(stableFrontier, segment.to());
+        }
+        liveFrontier = Math.max(liveFrontier, segment.to());
+        expireHistory();
+        history.add(new Entry(new FeedMessage.Data(segment, originNanos, isRevision), endpoint.monotonicNanos()));
+        historyBytes += segment.estimateBytes();
+        subscribers.forEach(this::sendPending);
+    }
+
+    /** Declares that everything before {@code frontier} can be fetched as stable. */
+    public void announceStableFrontier(long frontier) {
+        if (frontier > stableFrontier) {
+            stableFrontier = frontier;
+            liveFrontier = Math.max(liveFrontier, frontier);
+            scheduleProgress();
+        }
+    }
+
+    /** Declares that no input reaches the producer or, with an empty list, that some does. */
+    public void setStalledOn(List<MissingInput> unreachableInput) {
+        if (!stalledOn.equals(unreachableInput)) {
+            stalledOn = unreachableInput;
+            scheduleProgress();
+        }
+    }
+
+    public void announceFailure(String reason) {
+        failure = reason;
+        scheduleProgress();
+    }
+
+    /** Closes the sessions. Their consumers subscribe again. */
+    public void close() {
+        subscribers.keySet().forEach(Session::close);
+        subscribers.clear();
+    }
+
+    private void scheduleProgress() {
+        subscribers.values().forEach(subscriber -> subscriber.needsProgress = true);
+        if (!progressScheduled) {
+            progressScheduled = true;
+            endpoint.scheduler().execute(() -> {
+                progressScheduled = false;
+                subscribers.forEach(this::sendPending);
+            });
+        }
+    }
+
+    private void sendPending(Session session, Subscriber subscriber) {
+        if (subscriber.nextSequence < firstSequence) {
+            subscriber.nextSequence = firstSequence;
+            subscriber.skippedSegments = true;
+            subscriber.needsProgress = true;
+        }
+        while (session.isWritable() && subscriber.nextSequence < firstSequence + history.size()) {
+            FeedMessage.Data message = history.get((int) (subscriber.nextSequence++ - firstSequence))
+                    .message();
+            if (message.segment().to() > subscriber.from) {
+                session.send(message::write);
+            }
+        }
+        if (subscriber.needsProgress && session.isWritable()) {
+            session.send(
+                    new FeedMessage.Progress(stableFrontier, liveFrontier, stalledOn, subscriber.skippedSegments)
+                            ::write);
+            subscriber.needsProgress = false;
+            subscriber.skippedSegments = false;
+            if (failure != null) {
+                session.send(new FeedMessage.Failed(failure)::write);
+            }
+        }
+    }
+
+    private void expireHistory() {
+        long oldestNanos = endpoint.monotonicNanos() - HISTORY_NANOS;
+        while (!history.isEmpty()
+                && (historyBytes > HISTORY_BYTES || history.getFirst().publishNanos() < oldestNanos)) {
+            historyBytes -= history.removeFirst().message().segment().estimateBytes();
+            firstSequence++;
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package org.australis.protocol.exchange;
+
+import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.feed.FeedMessage;
+import org.australis.protocol.feed.FeedRequest;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
+import org.australis.protocol.session.Service;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.session.SessionHandler;
+import org.australis.protocol.session.TrafficClass;
+import org.jspecify.annotations.Nullable;
+
+/** A consumer's live session to one replica of a producer, and what that replica has announced. */
+final class Upstream implements SessionHandler {
+    /** Time for a connection and a subscription across the longest link. */
+    private static final long CONNECT_GRACE_NANOS = 700 * Timestamps.MILLISECOND;
+
+    private static final long FETCH_RETRY_NANOS = Timestamps.SECOND;
+
+    private final FeedReceiver receiver;
+    private final Endpoint endpoint;
+    private final String nodeName;
+    private final Session session;
+    private final long createdNanos;
+    private boolean hasAnswered;
+    private boolean hasEverAnswered;
+    private long stableFrontier = Timestamps.BEGINNING;
+    private long liveFrontier = Timestamps.BEGINNING;
+    private long retainedFrom = Timestamps.BEGINNING;
+    private long nextFetchNanos;
+    private int absentWeight;
+    private List<MissingInput> stalledOn = List.of();
+    private @Nullable String failure;
+
+    Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName) {
+        this.receiver = receiver;
+        this.endpoint = endpoint;
+        this.nodeName = nodeName;
+        createdNanos = endpoint.monotonicNanos();
+        session = endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this);
+    }
+
+    String getNodeName() {
+        return nodeName;
+    }
+
+    long getStableFrontier() {
+        return stableFrontier;
+    }
+
+    long getLiveFrontier() {
+        return liveFrontier;
+    }
+
+    /** Returns the start of the replica's data according to its last refusal of a fetch. */
+    long getRetainedFrom() {
+        return retainedFrom;
+    }
+
+    /** Returns the weight of the input that is absent from the replica's newest segment. */
+    int getAbsentWeight() {
+        return absentWeight;
+    }
+
+    List<MissingInput> getStalledOn() {
+        return stalledOn;
+    }
+
+    @Nullable
+    String getFailure() {
+        return failure;
+    }
+
+    boolean isConnecting() {
+        return !hasEverAnswered && endpoint.monotonicNanos() - createdNanos < CONNECT_GRACE_NANOS;
+    }
+
+    boolean isResponsive(long timeoutNanos) {
+        return hasAnswered && session.getSilenceNanos() < timeoutNanos;
+    }
+
+    /** Returns whether the replica answers and gets input. */
+    boolean isProducing(long timeoutNanos) {
+        return isResponsive(timeoutNanos) && stalledOn.isEmpty() && failure == null;
+    }
+
+    boolean acceptsFetch() {
+        return hasAnswered && endpoint.monotonicNanos() >= nextFetchNanos;
+    }
+
+    /** Suspends fetches from this replica for a moment, so that another gets its turn. */
+    void recordFailedFetch(long newRetainedFrom) {
+        retainedFrom = newRetainedFrom;
+        nextFetchNanos = endpoint.monotonicNanos() + FETCH_RETRY_NANOS;
+    }
+
+    void send(FeedRequest request) {
+        session.send(request::write);
+    }
+
+    void close() {
+        hasAnswered = false;
+        session.close();
+    }
+
+    @Override
+    public void onOpen(Session opened) {
+        receiver.subscribe(this);
+    }
+
+    @Override
+    public void onMessage(Session source, WireReader reader) {
+        switch (FeedMessage.read(reader)) {
+            case FeedMessage.Data data -> {
+                Segment segment = data.segment();
+                if (segment.to() > liveFrontier) {
+                    liveFrontier = segment.to();
+                    absentWeight = MissingInputs.weighAbsentInput(segment.missing());
+                }
+                if (segment.isStable()) {
+                    stableFrontier = Math.max(stableFrontier, segment.to());
+                }
+                long origin = data.originNanos();
+                receiver.acceptLive(
+                        segment,
+                        origin == OriginTimeline.NO_ORIGIN ? origin : source.toLocalNanos(origin),
+                        data.isRevision());
+            }
+            case FeedMessage.Progress progress -> {
+                hasAnswered = true;
+                hasEverAnswered = true;
+                stableFrontier = progress.stableFrontier();
+                liveFrontier = progress.liveFrontier();
+                stalledOn = progress.stalledOn();
+                receiver.acceptProgress(progress.skippedSegments());
+            }
+            case FeedMessage.Failed failed -> failure = failed.reason();
+            case FeedMessage unexpected -> throw reader.createError("unexpected " + unexpected + " on a live session");
+        }
+    }
+
+    @Override
+    public void onClose(Session closed) {
+        hasAnswered = false;
+        stableFrontier = Timestamps.BEGINNING;
+        liveFrontier = Timestamps.BEGINNING;
+        retainedFrom = Timestamps.BEGINNING;
+        failure = null;
+    }
+}

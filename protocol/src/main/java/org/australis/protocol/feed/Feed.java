@@ -1,0 +1,155 @@
+package org.australis.protocol.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.batch.RowHash;
+import org.australis.core.io.Storage;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+
+/**
+ * What is known of one fragment's output: a contiguous stable prefix and, beyond it, tentative segments and stable ones
+ * that arrived early. The producer and each consumer hold one. Memory does not grow with the rows held.
+ */
+public final class Feed {
+    private final SegmentLog log;
+    private final Overlay overlay;
+
+    /** Opens the feed in a directory. Stored stable segments that are contiguous from {@code start} are kept. */
+    public Feed(Storage storage, String directory, long start) {
+        log = new SegmentLog(storage, directory + "/stable", start);
+        overlay = new Overlay(storage, directory + "/tentative");
+    }
+
+    public long getRetainedFrom() {
+        return log.getStart();
+    }
+
+    public long getStableFrontier() {
+        return log.getEnd();
+    }
+
+    /** Returns the end of the newest segment. */
+    public long getLiveFrontier() {
+        Segment last = overlay.findLast();
+        return last == null ? log.getEnd() : last.to();
+    }
+
+    /** Returns what the newest segment lacks. */
+    public List<MissingInput> getMissingAtLiveFrontier() {
+        Segment last = overlay.findLast();
+        return last == null ? List.of() : last.missing();
+    }
+
+    /** Returns the start of the first stable segment beyond the stable frontier, or {@code Timestamps.END}. */
+    public long findEarlyStableStart() {
+        return overlay.findFirstStableStart();
+    }
+
+    /** Returns the parts of a span for which the feed has no segment. */
+    public List<Span> findGaps(long from, long to) {
+        return overlay.findGaps(Math.max(from, log.getEnd()), to);
+    }
+
+    /**
+     * Merges a segment. Stable content is never replaced. Tentative content is replaced by stable content, by content
+     * from which less input is absent and, if {@code isRevision}, by content from which as much is absent.
+     *
+     * @return the spans whose rows or absent input have changed, which includes spans that had no segment
+     */
+    public List<Span> accept(Segment segment, boolean isRevision) {
+        if (segment.to() <= log.getEnd()) {
+            return List.of();
+        }
+        Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
+        if (overlay.isEmpty() && incoming.isStable() && incoming.from() == log.getEnd()) {
+            log.append(incoming);
+            return List.of(new Span(incoming.from(), incoming.to()));
+        }
+        SpanSet replaced = new SpanSet();
+        SpanSet changed = new SpanSet();
+        for (Span gap : overlay.findGaps(incoming.from(), incoming.to())) {
+            replaced.add(gap.from(), gap.to());
+            changed.add(gap.from(), gap.to());
+        }
+        int weight = MissingInputs.weighAbsentInput(incoming.missing());
+        for (Segment overlapping : overlay.findOverlapping(incoming.from(), incoming.to())) {
+            Segment old = overlapping.slice(incoming.from(), incoming.to());
+            int oldWeight = MissingInputs.weighAbsentInput(old.missing());
+            // Rows over complete input cannot change, so only a segment with absent input is compared.
+            if (weight < oldWeight
+                    || (isRevision && weight == oldWeight && weight > 0 && haveDifferentRows(old, incoming))) {
+                replaced.add(old.from(), old.to());
+                changed.add(old.from(), old.to());
+            } else if (incoming.isStable() && !old.isStable()) {
+                replaced.add(old.from(), old.to());
+            }
+        }
+        for (Span span : replaced.toList()) {
+            store(incoming.slice(span.from(), span.to()));
+        }
+        return changed.toList();
+    }
+
+    /** Returns the parts of the segments in {@code [from, to)}, in time order. Gaps are omitted. */
+    public List<Segment> read(long from, long to) {
+        List<Segment> segments = new ArrayList<>();
+        log.read(from, to, segments);
+        if (to > log.getEnd() && from < to) {
+            for (Segment segment : overlay.findOverlapping(from, to)) {
+                segments.add(segment.slice(from, to));
+            }
+        }
+        return segments;
+    }
+
+    /** Returns a time in {@code (from, limit]} up to which the feed holds one block, or about {@code maxRowCount} rows. */
+    public long findStepEnd(long from, long limit, int maxRowCount) {
+        long cursor = from < log.getEnd() ? log.findBlockEnd(from) : from;
+        if (cursor < log.getEnd() || cursor >= limit) {
+            return Math.min(cursor, limit);
+        }
+        long rowCount = 0;
+        for (Segment segment : overlay.findOverlapping(cursor, limit)) {
+            rowCount += segment.getRowCount() + 1L;
+            if (rowCount >= maxRowCount) {
+                return Math.min(segment.to(), limit);
+            }
+        }
+        return limit;
+    }
+
+    /** Discards the stable segments before {@code time}. */
+    public void trim(long time) {
+        log.trim(time);
+    }
+
+    /** Returns a future that completes when the stable prefix is durable. Calls must not overlap. */
+    public CompletableFuture<Void> sync() {
+        return log.sync();
+    }
+
+    /** Closes the files. The synced stable prefix stays on disk. */
+    public void close() {
+        log.close();
+        overlay.removeBefore(Timestamps.END);
+    }
+
+    private static boolean haveDifferentRows(Segment old, Segment incoming) {
+        return RowHash.computeDigest(old.decodeRows())
+                != RowHash.computeDigest(incoming.slice(old.from(), old.to()).decodeRows());
+    }
+
+    private void store(Segment segment) {
+        if (!segment.isStable() || segment.from() > log.getEnd()) {
+            overlay.put(segment);
+            return;
+        }
+        for (Segment next = segment; next != null && next.isStable(); next = overlay.findStartingAt(log.getEnd())) {
+            log.append(next.loadIntoMemory());
+            overlay.removeBefore(log.getEnd());
+        }
+    }
+}

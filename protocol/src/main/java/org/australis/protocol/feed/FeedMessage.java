@@ -1,0 +1,76 @@
+package org.australis.protocol.feed;
+
+import java.util.List;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+
+/** A message from a producer to a consumer. */
+public sealed interface FeedMessage {
+    /**
+     * A segment.
+     *
+     * @param originNanos on the producer's monotonic clock, or {@link OriginTimeline#NO_ORIGIN}
+     * @param isRevision whether it supersedes what this producer sent for the span before
+     */
+    record Data(Segment segment, long originNanos, boolean isRevision) implements FeedMessage {}
+
+    /**
+     * The producer's condition. A live stable segment also announces its end as the stable frontier.
+     *
+     * @param stableFrontier the end of what can be fetched as stable
+     * @param liveFrontier the end of the newest segment
+     * @param stalledOn the unreachable input if no input reaches the producer; otherwise empty
+     * @param skippedSegments whether earlier live segments were not sent on this session
+     */
+    record Progress(long stableFrontier, long liveFrontier, List<MissingInput> stalledOn, boolean skippedSegments)
+            implements FeedMessage {}
+
+    /** The fetch is complete. */
+    record FetchDone() implements FeedMessage {}
+
+    /** The fetch begins before the oldest time that the producer can serve. */
+    record Trimmed(long retainedFrom) implements FeedMessage {}
+
+    /** The producer has stopped for good. Its stable output can still be fetched. */
+    record Failed(String reason) implements FeedMessage {}
+
+    default void write(WireWriter writer) {
+        switch (this) {
+            case Data message -> {
+                writer.writeByte(0);
+                message.segment().write(writer);
+                writer.writeLong(message.originNanos());
+                writer.writeBoolean(message.isRevision());
+            }
+            case Progress message -> {
+                writer.writeByte(1);
+                writer.writeLong(message.stableFrontier());
+                writer.writeLong(message.liveFrontier());
+                MissingInputs.write(writer, message.stalledOn());
+                writer.writeBoolean(message.skippedSegments());
+            }
+            case FetchDone _ -> writer.writeByte(2);
+            case Trimmed message -> {
+                writer.writeByte(3);
+                writer.writeLong(message.retainedFrom());
+            }
+            case Failed message -> {
+                writer.writeByte(4);
+                writer.writeString(message.reason());
+            }
+        }
+    }
+
+    static FeedMessage read(WireReader reader) {
+        int type = reader.readByte();
+        return switch (type) {
+            case 0 -> new Data(Segment.read(reader), reader.readLong(), reader.readBoolean());
+            case 1 ->
+                new Progress(reader.readLong(), reader.readLong(), MissingInputs.read(reader), reader.readBoolean());
+            case 2 -> new FetchDone();
+            case 3 -> new Trimmed(reader.readLong());
+            case 4 -> new Failed(reader.readString());
+            default -> throw reader.createError("unknown feed message type " + type);
+        };
+    }
+}

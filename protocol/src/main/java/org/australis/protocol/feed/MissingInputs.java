@@ -1,0 +1,83 @@
+package org.australis.protocol.feed;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+
+/** Operations on lists of {@link MissingInput}. */
+public final class MissingInputs {
+    private static final MissingInput.Cause[] CAUSES = MissingInput.Cause.values();
+    /** A missing fragment hides an unknown number of sites, so it outweighs any likely number of them. */
+    private static final int FRAGMENT_WEIGHT = 1 << 16;
+
+    private static final Comparator<MissingInput> BY_SUBJECT = Comparator.comparing(MissingInput::cause)
+            .thenComparing(MissingInput::table)
+            .thenComparing(MissingInput::region)
+            .thenComparing(MissingInput::fragment);
+    /** Sorts numeric site names by value. */
+    private static final Comparator<String> SITE_ORDER =
+            Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+    private MissingInputs() {}
+
+    /** Returns a sorted list with one entry per cause and region or fragment. */
+    public static List<MissingInput> merge(Collection<MissingInput> entries) {
+        if (entries.size() < 2) {
+            return List.copyOf(entries);
+        }
+        TreeMap<MissingInput, MissingInput> merged = new TreeMap<>(BY_SUBJECT);
+        for (MissingInput entry : entries) {
+            merged.merge(entry, entry, MissingInputs::combine);
+        }
+        return List.copyOf(merged.values());
+    }
+
+    /** Measures how much input is absent. Of two versions of a span, the one with the lower weight is better. */
+    public static int weighAbsentInput(List<MissingInput> entries) {
+        int weight = 0;
+        for (MissingInput entry : entries) {
+            if (entry.cause() == MissingInput.Cause.ABSENT) {
+                weight += entry.fragment().isEmpty() ? Math.max(1, entry.sites().size()) : FRAGMENT_WEIGHT;
+            }
+        }
+        return weight;
+    }
+
+    static void write(WireWriter writer, List<MissingInput> entries) {
+        writer.writeList(entries, (target, entry) -> {
+            target.writeEnum(entry.cause());
+            target.writeString(entry.table());
+            target.writeString(entry.region());
+            target.writeList(entry.sites(), WireWriter::writeString);
+            target.writeString(entry.fragment());
+            target.writeLong(entry.since());
+        });
+    }
+
+    static List<MissingInput> read(WireReader reader) {
+        return List.copyOf(reader.readList(source -> new MissingInput(
+                source.readEnum(CAUSES),
+                source.readString(),
+                source.readString(),
+                source.readList(WireReader::readString),
+                source.readString(),
+                source.readLong())));
+    }
+
+    private static MissingInput combine(MissingInput first, MissingInput second) {
+        TreeSet<String> sites = new TreeSet<>(SITE_ORDER);
+        sites.addAll(first.sites());
+        sites.addAll(second.sites());
+        return new MissingInput(
+                first.cause(),
+                first.table(),
+                first.region(),
+                List.copyOf(sites),
+                first.fragment(),
+                Math.min(first.since(), second.since()));
+    }
+}
