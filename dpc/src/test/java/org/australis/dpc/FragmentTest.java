@@ -1,0 +1,225 @@
+package org.australis.dpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.io.Environment;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.Pipeline;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.PlanNode;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.OriginTimeline;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Counts rows per second over channels that each send one row per 100 ms tick. */
+class FragmentTest {
+    private static final long SECOND = Timestamps.SECOND;
+    private static final long TICK = SECOND / 10;
+    private static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP));
+
+    private record Emission(Bucket bucket, long timeNanos, boolean isRevision) {}
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final Environment environment = world.addProcess("node", "r01").start();
+    private final List<TestChannel> channels =
+            List.of(new TestChannel("a"), new TestChannel("b"), new TestChannel("c"));
+    private final SUnion union = new SUnion(environment, new TestInput(), 2 * SECOND);
+    private final List<Emission> emissions = new ArrayList<>();
+    private Fragment fragment;
+    private long now;
+
+    private final class TestChannel implements FragmentInput.Channel {
+        final String name;
+        final SpanSet received = new SpanSet();
+
+        TestChannel(String name) {
+            this.name = name;
+        }
+
+        void receive(long from, long to, boolean isLive) {
+            received.add(from, to);
+            union.recordChange(new Span(from, to), isLive);
+            union.recordBoundary(from, to, isLive ? environment.clock().monotonicNanos() : OriginTimeline.NO_ORIGIN);
+        }
+
+        @Override
+        public long getStableFrontier() {
+            return received.findContiguousEnd(0);
+        }
+
+        @Override
+        public long getLiveFrontier() {
+            return received.isEmpty() ? 0 : received.findLast().to();
+        }
+    }
+
+    private final class TestInput implements FragmentInput {
+        @Override
+        public List<TestChannel> getChannels() {
+            return channels;
+        }
+
+        @Override
+        public long findStepEnd(long from, long limit, int maxRowCount) {
+            return Math.min(limit, from + SECOND);
+        }
+
+        @Override
+        public List<MissingInput> read(long from, long to, Pipeline pipeline) {
+            List<MissingInput> missing = new ArrayList<>();
+            BatchBuilder rows = new BatchBuilder(SCHEMA, 1);
+            for (TestChannel channel : channels) {
+                for (long time = Math.ceilDiv(from, TICK) * TICK; time < to; time += TICK) {
+                    if (channel.received.contains(time, time + 1)) {
+                        rows.getColumn(0).appendLong(time);
+                        rows.endRow(time);
+                    }
+                }
+                if (!channel.received.contains(from, to)) {
+                    missing.add(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of(channel.name), "", 0));
+                }
+            }
+            pipeline.accept(0, rows.build());
+            return missing;
+        }
+    }
+
+    @BeforeEach
+    void startFragment() {
+        AggregateCall count = new AggregateCall(
+                AggregateCall.Kind.COUNT, -1, DataType.BIGINT, false, new Field("row_count", DataType.BIGINT));
+        PlanNode plan = new PlanNode.WindowAggregate(
+                new PlanNode.Input(0, SCHEMA),
+                PlanNode.WindowAggregate.Phase.SINGLE,
+                0,
+                SECOND,
+                SECOND,
+                -1,
+                List.of(),
+                List.of(count));
+        FragmentProgram program = new FragmentProgram(
+                PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20)),
+                0,
+                SECOND,
+                MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0));
+        fragment = new Fragment(
+                environment,
+                program,
+                union,
+                Lane.createEmpty(program, 0),
+                Fragment.Backlog.PROCESS,
+                new Fragment.Output() {
+                    @Override
+                    public void emit(Bucket bucket, long originNanos, boolean isRevision) {
+                        emissions.add(new Emission(bucket, world.getTime(), isRevision));
+                    }
+
+                    @Override
+                    public void onFailure(RuntimeException error) {
+                        world.fail(error);
+                    }
+                });
+        fragment.start();
+    }
+
+    /** Runs until {@code endSecond} while the channels with the given indexes send live input. */
+    private void sendUntil(int endSecond, int... channelIndexes) {
+        while (now < endSecond * SECOND) {
+            world.runFor(TICK);
+            now += TICK;
+            for (int index : channelIndexes) {
+                channels.get(index).receive(now - TICK, now, true);
+            }
+        }
+    }
+
+    /** Returns the emissions that hold the window that ends at {@code second}. */
+    private List<Emission> findEmissions(int second) {
+        long resultTime = second * SECOND - 1;
+        return emissions.stream()
+                .filter(emission -> emission.bucket().from() <= resultTime
+                        && resultTime < emission.bucket().to())
+                .toList();
+    }
+
+    private static long getCount(Emission emission, int second) {
+        return emission.bucket()
+                .rows()
+                .slice(second * SECOND - 1, second * SECOND)
+                .getLongs(2)[0];
+    }
+
+    @Test
+    void anOutageShorterThanTheDeadlineCausesNoTentativeOutput() {
+        sendUntil(2, 0, 1, 2);
+        sendUntil(3, 0, 1);
+        channels.get(2).receive(2 * SECOND, 3 * SECOND, true);
+        sendUntil(10, 0, 1, 2);
+        assertThat(emissions).allMatch(emission -> emission.bucket().missing().isEmpty());
+        assertThat(getCount(findEmissions(3).getFirst(), 3)).isEqualTo(30);
+    }
+
+    @Test
+    void answersAtTheDeadlineThenAtOnceAndCorrectsAfterHealing() {
+        sendUntil(2, 0, 1, 2);
+        sendUntil(20, 0, 1);
+        Emission first = findEmissions(3).getFirst();
+        assertThat(first.timeNanos()).isBetween(4 * SECOND, 4 * SECOND + 2 * TICK);
+        assertThat(first.bucket().missing().getFirst().sites()).containsExactly("c");
+        assertThat(getCount(first, 3)).isEqualTo(20);
+        assertThat(findEmissions(10).getFirst().timeNanos()).isLessThan(10 * SECOND + TICK);
+        assertThat(fragment.getState()).isEqualTo(FeedState.TENTATIVE);
+
+        sendUntil(23, 0, 1, 2);
+        assertThat(getCount(findEmissions(22).getLast(), 22)).isEqualTo(30);
+        channels.get(2).receive(2 * SECOND, 20 * SECOND, false);
+        sendUntil(25, 0, 1, 2);
+        assertThat(fragment.getState()).isEqualTo(FeedState.STABLE);
+        for (int second = 1; second < 25; second++) {
+            assertThat(findEmissions(second).getLast().bucket().missing()).isEmpty();
+            assertThat(getCount(findEmissions(second).getLast(), second)).isEqualTo(30);
+        }
+    }
+
+    @Test
+    void revisesForASecondOutageWhileTheFirstContinues() {
+        sendUntil(2, 0, 1, 2);
+        sendUntil(10, 0, 1);
+        sendUntil(15, 0);
+        assertThat(getCount(findEmissions(12).getLast(), 12)).isEqualTo(10);
+        channels.get(1).receive(10 * SECOND, 15 * SECOND, false);
+        sendUntil(18, 0, 1);
+        Emission revision = findEmissions(12).getLast();
+        assertThat(revision.isRevision()).isTrue();
+        assertThat(getCount(revision, 12)).isEqualTo(20);
+        assertThat(revision.bucket().missing().getFirst().sites()).containsExactly("c");
+    }
+
+    @Test
+    void aLaggingChannelIsRevisedPromptlyWhileAnotherIsDown() {
+        sendUntil(5, 0);
+        for (int second = 6; second <= 20; second++) {
+            sendUntil(second, 0);
+            channels.get(1).receive((second - 6) * SECOND, (second - 5) * SECOND, true);
+        }
+        Emission revision = findEmissions(10).stream()
+                .filter(emission -> getCount(emission, 10) == 20)
+                .findFirst()
+                .orElseThrow();
+        assertThat(revision.timeNanos()).isLessThan(15 * SECOND + 2 * TICK);
+    }
+}
