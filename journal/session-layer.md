@@ -30,6 +30,12 @@ for many seconds. A fresh attempt every 250 ms reopened sessions within 295 ms, 
 splits. The first design dropped every attempt after 1.5 s, so a link with a longer connect time would never have
 connected; the oldest attempt now stays for 10 s.
 
+**A standby for stalled connections.** A split shorter than the 3 s timeout leaves the connection open, but TCP has
+backed off and may not retransmit for seconds after healing. Over 50 simulated splits of 0.5 to 2.5 s, both directions
+worked again at worst 1,612 ms after healing; with a standby connection, 941 ms. I had expected under 600 ms, but one
+direction can recover first, and the other's stall is then detected anew. The standby also starts the relay search 2.6 s
+earlier. Simply shortening the timeout would reset every session of a node that pauses for garbage collection.
+
 **The relay copies frames.** Routing single messages would need credit, ordering and failure detection per hop. A tunnel
 is one more `Transport.Connection`, so the end-to-end link needs no change, and its credit bounds the relay's memory.
 Probes are shared per target region and back off to 8 s, so the search adds under 10% to the connection attempts toward

@@ -75,6 +75,10 @@ public final class SimulatedNetwork {
         extraDelays.put(processName, nanos);
     }
 
+    public long getExtraDelay(String processName) {
+        return extraDelays.getOrDefault(processName, 0L);
+    }
+
     /** Separates the selected processes from all others, in both directions. */
     public Split isolate(String... selectors) {
         List<String> side = List.of(selectors);
@@ -129,7 +133,7 @@ public final class SimulatedNetwork {
         return traceHash;
     }
 
-    boolean isBlocked(SimulatedProcess sender, SimulatedProcess receiver) {
+    public boolean isBlocked(SimulatedProcess sender, SimulatedProcess receiver) {
         for (Split split : splits) {
             if (split.blocks(sender, receiver)) {
                 return true;
@@ -146,7 +150,7 @@ public final class SimulatedNetwork {
     long drawDelay(SimulatedProcess sender, SimulatedProcess receiver) {
         long delay = getRoundTrip(sender.getRegion(), receiver.getRegion()) / 2;
         long jitter = (long) (delay * jitterFraction * random.nextDouble());
-        return delay + jitter + extraDelays.getOrDefault(sender.getName(), 0L);
+        return delay + jitter + getExtraDelay(sender.getName());
     }
 
     /** Counts a frame and returns its transmission time. */

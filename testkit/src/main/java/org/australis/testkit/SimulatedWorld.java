@@ -1,6 +1,7 @@
 package org.australis.testkit;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -30,6 +31,9 @@ public final class SimulatedWorld {
     public static final long WALL_CLOCK_ORIGIN = 1_798_761_600L * Timestamps.SECOND;
 
     private static final int MAX_EVENTS_PER_INSTANT = 5_000_000;
+
+    /** Whether each event renames the thread, so that log lines show the virtual time and the process. */
+    private static final boolean TRACE = Boolean.getBoolean("australis.simulation.trace");
 
     private final long seed;
     private final SplittableRandom random;
@@ -79,6 +83,10 @@ public final class SimulatedWorld {
 
     public SimulatedProcess getProcess(String name) {
         return Objects.requireNonNull(processes.get(name), () -> "no process '" + name + "'");
+    }
+
+    public List<SimulatedProcess> listProcesses() {
+        return List.copyOf(processes.values());
     }
 
     /** Schedules an action of the test itself, which no fault affects. */
@@ -140,6 +148,10 @@ public final class SimulatedWorld {
         eventCount++;
         eventCountAtInstant = getTime() == previousTime ? eventCountAtInstant + 1 : 0;
         SimulatedScheduler owner = event.getOwner();
+        if (TRACE) {
+            String processName = owner == null ? "test" : owner.getProcessName();
+            Thread.currentThread().setName(String.format(Locale.ROOT, "%.4f %s", getTime() / 1e9, processName));
+        }
         try {
             if (owner == null) {
                 event.run();

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a link to one node for one traffic class while sessions need it, and opens the sessions on it. */
+/**
+ * Keeps a link to one node for one traffic class while sessions need it, and opens the sessions on it.
+ *
+ * <p>While the link is relayed or stalled, the dialer connects a standby link. It takes over only after the node has
+ * answered on it, so a node that is merely slow or paused causes no reset.
+ */
 final class Dialer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Dialer.class);
 
@@ -29,6 +34,8 @@ final class Dialer {
     private final Map<MultiplexedSession, Long> pendingSessions = new LinkedHashMap<>();
 
     private @Nullable Link link;
+    private @Nullable Link standbyLink;
+    private boolean standbyAnswered;
     private long lastUseTime;
 
     Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass) {
@@ -64,11 +71,15 @@ final class Dialer {
         pendingSessions.put(session, messenger.getClock().monotonicNanos() + REOPEN_DELAY_NANOS);
     }
 
-    void onLinkClose() {
-        if (link != null && link.isRelayed()) {
-            connector.delayAttempts(0);
+    void onLinkClose(Link closedLink) {
+        if (closedLink.equals(link)) {
+            link = standbyLink;
+            if (closedLink.isRelayed()) {
+                connector.delayAttempts(0);
+            }
         }
-        link = null;
+        standbyLink = null;
+        standbyAnswered = false;
     }
 
     void onRefusal(AustralisException cause) {
@@ -86,26 +97,49 @@ final class Dialer {
             }
             return link != null;
         }
-        if (link == null || link.isRelayed()) {
-            connector.connectDirectly(now, link != null);
-        }
-        if (link == null && sessions.stream().anyMatch(Dialer::canUseRelay)) {
-            connector.connectThroughRelay(now);
+        boolean isBroken = link == null || (trafficClass == TrafficClass.LIVE && link.isStalled());
+        if (link != null && standbyLink != null) {
+            checkStandby(link, standbyLink, isBroken);
+        } else if (isBroken || (link != null && link.isRelayed())) {
+            connector.connectDirectly(now, !isBroken);
+            if (isBroken && sessions.stream().anyMatch(Dialer::canUseRelay)) {
+                connector.connectThroughRelay(now);
+            }
+        } else {
+            connector.abandonAttempts();
         }
         openPendingSessions(now);
         return true;
     }
 
-    private Link createLink(Transport.Connection connection) {
-        if (link != null) {
-            LOGGER.info("The direct link to {} works again", nodeName);
-            link.close("a direct connection replaces it");
+    /** After the answer, the current link gets one more tick, in case the node has just resumed from a pause. */
+    private void checkStandby(Link current, Link standby, boolean isCurrentStalled) {
+        if (!isCurrentStalled && (!current.isRelayed() || standby.isRelayed())) {
+            standby.close("the previous connection works again");
+        } else if (standbyAnswered) {
+            LOGGER.info("Replacing the {} connection to {}", isCurrentStalled ? "stalled" : "relayed", nodeName);
+            current.close("another connection replaces it");
+            openPendingSessions(Long.MAX_VALUE);
+        } else {
+            standbyAnswered = standby.hasReceivedFrame();
         }
+    }
+
+    private Link createLink(Transport.Connection connection) {
         connection.send(messenger.createHandshake(trafficClass).encode());
         Link newLink = new Link(messenger, connection, nodeName, trafficClass, this);
-        link = newLink;
         messenger.addLink(newLink);
-        openPendingSessions(Long.MAX_VALUE);
+        newLink.requestFlush();
+        if (link == null) {
+            link = newLink;
+            openPendingSessions(Long.MAX_VALUE);
+        } else if (standbyLink == null) {
+            standbyLink = newLink;
+        } else {
+            // A direct attempt has connected after a tunnel.
+            standbyLink.close("a direct connection replaces it");
+            standbyLink = newLink;
+        }
         return newLink;
     }
 

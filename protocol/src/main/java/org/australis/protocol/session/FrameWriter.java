@@ -12,8 +12,8 @@ final class FrameWriter {
     static final int DATA_FRAME = 0;
     static final int REFUSAL_FRAME = 1;
 
-    /** Well below the transport's limit, so that a slow link still delivers a frame within the silence timeout. */
-    static final int MAX_BODY_BYTES = 256 << 10;
+    /** Well below the transport's limit, so that one frame on a slow link does not look like silence. */
+    static final int MAX_BODY_BYTES = 128 << 10;
 
     static final int CREDIT_BYTES = 4 << 20;
 
@@ -72,6 +72,10 @@ final class FrameWriter {
 
     long getLastSendTime() {
         return lastSendTime;
+    }
+
+    boolean hasBytesInFlight() {
+        return bytesInFlight > 0;
     }
 
     boolean hasCredit() {

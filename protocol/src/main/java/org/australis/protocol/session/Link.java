@@ -27,6 +27,8 @@ final class Link {
     private static final long DEFAULT_IDLE_NANOS = 675 * Timestamps.MILLISECOND;
     /** Silence is counted in ticks, so that a pause of the local process counts as a single tick. */
     private static final int SILENCE_TIMEOUT_TICKS = SessionMessenger.toTicks(3 * Timestamps.SECOND);
+    /** Four missed heartbeats of a LIVE connection. */
+    private static final long STALL_NANOS = 400 * Timestamps.MILLISECOND;
 
     private final SessionMessenger messenger;
     private final Transport.Connection connection;
@@ -41,6 +43,7 @@ final class Link {
     private long nextSessionId;
     private long lastReceiveTime;
     private int silentTickCount;
+    private int unacknowledgedTickCount;
     private boolean hasReceivedFrame;
     private boolean flushRequested;
     private boolean closed;
@@ -81,6 +84,14 @@ final class Link {
         return messenger.getClock().monotonicNanos() - lastReceiveTime;
     }
 
+    /** On the connecting side of a LIVE link, returns whether heartbeats or acknowledgements are overdue. */
+    boolean isStalled() {
+        long roundTripNanos = peerClock.getRoundTripNanos();
+        return hasReceivedFrame
+                && (silentTickCount > SessionMessenger.toTicks(STALL_NANOS)
+                        || unacknowledgedTickCount > SessionMessenger.toTicks(STALL_NANOS + roundTripNanos));
+    }
+
     void openSession(MultiplexedSession session) {
         long sessionId = nextSessionId++;
         sessions.put(sessionId, session);
@@ -114,6 +125,13 @@ final class Link {
         return false;
     }
 
+    void requestFlush() {
+        if (!flushRequested) {
+            flushRequested = true;
+            messenger.requestFlush(this);
+        }
+    }
+
     void flush() {
         flushRequested = false;
         if (!closed) {
@@ -122,6 +140,7 @@ final class Link {
     }
 
     void tick(long now) {
+        unacknowledgedTickCount = writer.hasBytesInFlight() ? unacknowledgedTickCount + 1 : 0;
         if (++silentTickCount > SILENCE_TIMEOUT_TICKS) {
             close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
         } else if (now - writer.getLastSendTime() >= heartbeatIdleNanos) {
@@ -163,26 +182,23 @@ final class Link {
         connection.close();
         messenger.removeLink(this);
         if (dialer != null) {
-            dialer.onLinkClose();
+            dialer.onLinkClose(this);
         }
         blockedSessions.clear();
         List.copyOf(sessions.values()).forEach(MultiplexedSession::notifyClose);
         sessions.clear();
     }
 
-    private void requestFlush() {
-        if (!flushRequested) {
-            flushRequested = true;
-            messenger.requestFlush(this);
-        }
-    }
-
     private void readHeader(WireReader reader) {
         lastReceiveTime = messenger.getClock().monotonicNanos();
         silentTickCount = 0;
         peerClock.recordFrame(lastReceiveTime, reader.readLong(), reader.readLong());
+        int acknowledgedBytes = reader.readInt();
+        if (acknowledgedBytes > 0) {
+            unacknowledgedTickCount = 0;
+        }
         // The first frame is answered at once, so that both sides learn the round trip.
-        if (writer.recordReceipt(reader.readInt(), reader.remaining()) || !hasReceivedFrame) {
+        if (writer.recordReceipt(acknowledgedBytes, reader.remaining()) || !hasReceivedFrame) {
             requestFlush();
         }
         hasReceivedFrame = true;

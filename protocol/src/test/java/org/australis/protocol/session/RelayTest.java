@@ -28,7 +28,7 @@ class RelayTest {
     @Test
     void partialSplitIsBypassedUntilItHeals() {
         world.getNetwork().split("a", "b");
-        world.runUntil(() -> clientEvents.openCount == 2, 5 * SECOND);
+        world.runUntil(() -> clientEvents.openCount == 2, 2500 * MILLISECOND);
         RecordingHandler.sendBytes(session, new byte[3_000_000]);
         world.runFor(30 * SECOND);
         assertThat(serverEvents.messages)
@@ -40,7 +40,7 @@ class RelayTest {
         assertThat(clientEvents.openCount).isEqualTo(2);
 
         world.getNetwork().heal();
-        assertThat(world.tryRunUntil(() -> !session.isOpen(), 1200 * MILLISECOND))
+        assertThat(world.tryRunUntil(() -> !session.isOpen(), 1400 * MILLISECOND))
                 .isFalse();
         assertThat(session.getRoundTripNanos()).isBetween(40 * MILLISECOND, 45 * MILLISECOND);
         world.runFor(10 * SECOND);

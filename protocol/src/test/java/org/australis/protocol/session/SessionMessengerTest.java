@@ -42,7 +42,7 @@ class SessionMessengerTest {
     void messagesOfEverySizeArriveIntactAndInOrder() {
         Session session = openSession(TrafficClass.BULK);
         List<byte[]> expected = new ArrayList<>();
-        for (int size : new int[] {0, 1, 256 << 10, (256 << 10) + 1, 7, 512 << 10, 9_000_001, 3}) {
+        for (int size : new int[] {0, 1, 128 << 10, (128 << 10) + 1, 7, 512 << 10, 9_000_001, 3}) {
             byte[] message = new byte[size];
             world.createRandom().nextBytes(message);
             expected.add(message);
@@ -95,6 +95,42 @@ class SessionMessengerTest {
             world.runFor(SECOND);
             assertThat(clientEvents.openCount).isEqualTo(round + 1);
         }
+    }
+
+    @Test
+    void shortSplitDoesNotWaitForRetransmission() {
+        Session session = openSession(TrafficClass.LIVE);
+        world.schedule(
+                0,
+                () -> client.scheduler().scheduleRepeatedly(50 * MILLISECOND, () -> sendBytes(session, new byte[1])));
+        long worstRecoveryNanos = 0;
+        for (int round = 0; round < 50; round++) {
+            world.getNetwork().isolate("b");
+            world.runFor((500 + 40L * round) * MILLISECOND);
+            world.getNetwork().heal();
+            long healTime = world.getTime();
+            int messageCount = serverEvents.messages.size();
+            world.runUntil(
+                    () -> serverEvents.messages.size() > messageCount && session.getSilenceNanos() < 100 * MILLISECOND,
+                    5 * SECOND);
+            worstRecoveryNanos = Math.max(worstRecoveryNanos, world.getTime() - healTime);
+            world.runFor(5 * SECOND);
+        }
+        // One direction can recover first, so that the stall of the other one is detected anew.
+        assertThat(worstRecoveryNanos).isLessThan(SECOND);
+    }
+
+    @Test
+    void shortPauseOfThePeerResetsNothing() {
+        openSession(TrafficClass.LIVE);
+        for (int round = 0; round < 20; round++) {
+            world.getProcess("b").pause();
+            world.runFor((500 + 107L * round) * MILLISECOND);
+            world.getProcess("b").resume();
+            world.runFor(SECOND);
+        }
+        assertThat(clientEvents.closeCount).isZero();
+        assertThat(world.getNetwork().getConnectCount()).isLessThanOrEqualTo(21);
     }
 
     @Test
