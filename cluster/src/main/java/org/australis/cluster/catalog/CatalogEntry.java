@@ -1,9 +1,20 @@
 package org.australis.cluster.catalog;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** One version of the value of a key. The value is decoded on first use. */
+/** One version of the value of a key. Values are deflated JSON, and are decoded on first use. */
 final class CatalogEntry {
     private final String key;
     private final long version;
@@ -16,6 +27,26 @@ final class CatalogEntry {
         this.value = value;
     }
 
+    static byte[] encodeValue(Object value) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new DeflaterOutputStream(bytes)) {
+            output.write(Json.encode(value));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return bytes.toByteArray();
+    }
+
+    static CatalogEntry read(WireReader reader) {
+        return new CatalogEntry(reader.readString(), reader.readVarLong(), reader.readBytes());
+    }
+
+    static void write(WireWriter writer, CatalogEntry entry) {
+        writer.writeString(entry.key);
+        writer.writeVarLong(entry.version);
+        writer.writeBytes(entry.value);
+    }
+
     String getKey() {
         return key;
     }
@@ -24,10 +55,19 @@ final class CatalogEntry {
         return version;
     }
 
+    int getSizeBytes() {
+        return key.length() + value.length;
+    }
+
     /** Synchronized because planning reads snapshots outside the event loop. */
     synchronized <T> T decodeValue(Class<T> type) {
         if (decodedValue == null) {
-            decodedValue = Json.decode(value, type);
+            try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(value))) {
+                decodedValue = Json.decode(input.readAllBytes(), type);
+            } catch (IOException exception) {
+                throw new AustralisException(
+                        AustralisException.Code.CORRUPT, "catalog entry " + key + " cannot be inflated", exception);
+            }
         }
         return type.cast(decodedValue);
     }

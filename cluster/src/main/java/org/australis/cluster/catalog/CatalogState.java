@@ -9,13 +9,15 @@ import org.jspecify.annotations.Nullable;
 /** The content of the catalog at one version. Applying a change returns a new state that shares the other entries. */
 public final class CatalogState implements CatalogSnapshot {
     /** The state of a node that has no copy. */
-    public static final CatalogState EMPTY = new CatalogState(0, new TreeMap<>());
+    public static final CatalogState EMPTY = new CatalogState(0, 0, new TreeMap<>());
 
     private final long version;
+    private final long lastDeleteVersion;
     private final NavigableMap<String, CatalogEntry> entriesByKey;
 
-    private CatalogState(long version, NavigableMap<String, CatalogEntry> entriesByKey) {
+    private CatalogState(long version, long lastDeleteVersion, NavigableMap<String, CatalogEntry> entriesByKey) {
         this.version = version;
+        this.lastDeleteVersion = lastDeleteVersion;
         this.entriesByKey = entriesByKey;
     }
 
@@ -53,7 +55,37 @@ public final class CatalogState implements CatalogSnapshot {
         NavigableMap<String, CatalogEntry> nextEntries = new TreeMap<>(entriesByKey);
         transaction.deletes().forEach(nextEntries::remove);
         transaction.puts().forEach((key, value) -> nextEntries.put(key, new CatalogEntry(key, version + 1, value)));
-        return new CatalogState(version + 1, nextEntries);
+        return new CatalogState(
+                version + 1, transaction.deletes().isEmpty() ? lastDeleteVersion : version + 1, nextEntries);
+    }
+
+    /** Returns the changes after {@code fromVersion}. From version 0, that is the whole state. */
+    public CatalogDelta createDelta(long fromVersion) {
+        return new CatalogDelta(
+                fromVersion,
+                version,
+                lastDeleteVersion,
+                entriesByKey.values().stream()
+                        .filter(entry -> entry.getVersion() > fromVersion)
+                        .toList(),
+                lastDeleteVersion > fromVersion ? List.copyOf(entriesByKey.keySet()) : List.of());
+    }
+
+    /** Returns the state after the delta, or this state if the delta is old or begins after this version. */
+    public CatalogState applyDelta(CatalogDelta delta) {
+        if (!delta.isApplicable(version)) {
+            return this;
+        }
+        NavigableMap<String, CatalogEntry> nextEntries = new TreeMap<>(entriesByKey);
+        delta.applyTo(nextEntries);
+        return new CatalogState(delta.getToVersion(), delta.getLastDeleteVersion(), nextEntries);
+    }
+
+    /** Returns the size of the keys and the encoded values. */
+    public long getSizeBytes() {
+        return entriesByKey.values().stream()
+                .mapToLong(CatalogEntry::getSizeBytes)
+                .sum();
     }
 
     private long getEntryVersion(String key) {

@@ -4,7 +4,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.australis.core.wire.Json;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 
 /**
  * An atomic compare-and-set of catalog entries.
@@ -22,10 +23,37 @@ public record Transaction(Map<String, Long> expectedVersions, Map<String, byte[]
     }
 
     public <T> void put(CatalogKind<T> kind, String name, T value) {
-        puts.put(kind.toKey(name), Json.encode(value));
+        puts.put(kind.toKey(name), CatalogEntry.encodeValue(value));
     }
 
     public void delete(CatalogKind<?> kind, String name) {
         deletes.add(kind.toKey(name));
+    }
+
+    public static Transaction read(WireReader reader) {
+        Transaction transaction = create();
+        reader.readList(entryReader -> Map.entry(entryReader.readString(), entryReader.readVarLong()))
+                .forEach(condition -> transaction.expectedVersions.put(condition.getKey(), condition.getValue()));
+        reader.readList(entryReader -> Map.entry(entryReader.readString(), entryReader.readBytes()))
+                .forEach(put -> transaction.puts.put(put.getKey(), put.getValue()));
+        transaction.deletes.addAll(reader.readList(WireReader::readString));
+        return transaction;
+    }
+
+    public void write(WireWriter writer) {
+        writer.writeList(expectedVersions.entrySet(), (entryWriter, condition) -> {
+            entryWriter.writeString(condition.getKey());
+            entryWriter.writeVarLong(condition.getValue());
+        });
+        writer.writeList(puts.entrySet(), (entryWriter, put) -> {
+            entryWriter.writeString(put.getKey());
+            entryWriter.writeBytes(put.getValue());
+        });
+        writer.writeList(deletes, WireWriter::writeString);
+    }
+
+    /** Returns the size of the encoded values. */
+    public long getSizeBytes() {
+        return puts.values().stream().mapToLong(value -> value.length).sum();
     }
 }

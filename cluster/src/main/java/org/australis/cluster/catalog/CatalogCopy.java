@@ -1,0 +1,81 @@
+package org.australis.cluster.catalog;
+
+import java.io.UncheckedIOException;
+import org.australis.core.io.Storage;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's copy of the catalog on disk. A version becomes visible when it is durable, so a restart never undoes one. */
+final class CatalogCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
+    private static final FileFormat FORMAT = new FileFormat("ACAT", 1);
+    private static final long MIN_COMPACTION_BYTES = 1 << 20;
+
+    private final CompactingLog log;
+    private final Runnable changeListener;
+    private CatalogState receivedState = CatalogState.EMPTY;
+    private CatalogState visibleState;
+    private long catalogId;
+    private boolean compactionRequired;
+
+    CatalogCopy(Storage storage, Runnable changeListener) {
+        this.log = new CompactingLog(storage, "catalog/copy", FORMAT);
+        this.changeListener = changeListener;
+        for (byte[] record : log.recover()) {
+            WireReader reader = new WireReader(record);
+            catalogId = reader.readLong();
+            receivedState = receivedState.applyDelta(CatalogDelta.read(reader));
+        }
+        visibleState = receivedState;
+        compactionRequired = log.getSizeBytes() == 0;
+    }
+
+    CatalogState getState() {
+        return visibleState;
+    }
+
+    /** Returns the latest version received, which may not be visible yet. */
+    long getReceivedVersion() {
+        return receivedState.getVersion();
+    }
+
+    /** Returns false if the copy belongs to another catalog, which happens when every voter has lost its disk. */
+    boolean isCompatible(long otherCatalogId) {
+        return receivedState.getVersion() == 0 || catalogId == otherCatalogId;
+    }
+
+    void applyDelta(long senderCatalogId, CatalogDelta delta) {
+        if (!isCompatible(senderCatalogId) || !delta.isApplicable(receivedState.getVersion())) {
+            return;
+        }
+        catalogId = senderCatalogId;
+        CatalogState nextState = receivedState.applyDelta(delta);
+        receivedState = nextState;
+        try {
+            if (compactionRequired || log.getSizeBytes() > MIN_COMPACTION_BYTES + 2 * nextState.getSizeBytes()) {
+                log.compact(encodeRecord(nextState.createDelta(0)));
+                compactionRequired = false;
+            } else {
+                log.append(encodeRecord(delta));
+            }
+        } catch (UncheckedIOException exception) {
+            // A node with a full disk must still learn of the changes that let it drain.
+            LOG.warn("cannot store catalog version {}: {}", nextState.getVersion(), exception.getMessage());
+            compactionRequired = true;
+        }
+        log.runWhenDurable(() -> {
+            visibleState = nextState;
+            changeListener.run();
+        });
+    }
+
+    private byte[] encodeRecord(CatalogDelta delta) {
+        WireWriter writer = new WireWriter();
+        writer.writeLong(catalogId);
+        delta.write(writer);
+        return writer.toByteArray();
+    }
+}

@@ -1,0 +1,197 @@
+package org.australis.cluster.catalog.raft;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.CatalogProtocol;
+import org.australis.cluster.catalog.CatalogProtocol.SubmitRequest;
+import org.australis.cluster.catalog.CatalogProtocol.SubmitResponse;
+import org.australis.cluster.catalog.CatalogProtocol.Update;
+import org.australis.cluster.catalog.CatalogProtocol.VersionRequest;
+import org.australis.cluster.catalog.CatalogProtocol.VersionResponse;
+import org.australis.cluster.catalog.CatalogState;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.session.Service;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.session.SessionHandler;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A voter's service to the nodes: transactions, the leader's version, and watches. A follower holds a transaction until
+ * it sees it in the log or becomes the leader, so that no time passes between an election and the append.
+ */
+final class CatalogServer {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
+    private static final long HOLD_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+    private static final long FORWARD_TIMEOUT_NANOS = Timestamps.SECOND;
+    private static final int MAX_INLINE_UPDATE_BYTES = 256 << 10;
+
+    private static final class PendingRequest {
+        final SubmitRequest request;
+        final CompletableFuture<SubmitResponse> response = new CompletableFuture<>();
+        int appendedTerm;
+
+        PendingRequest(SubmitRequest request) {
+            this.request = request;
+        }
+    }
+
+    private final Endpoint endpoint;
+    private final DurableRaftStore store;
+    private final List<PendingRequest> pendingRequests = new ArrayList<>();
+    private final Set<Watcher> watchers = new LinkedHashSet<>();
+    private @Nullable RaftReplica replica;
+    private CatalogState publishedState = CatalogState.EMPTY;
+    private String publishedLeader = "";
+    private boolean publicationScheduled;
+
+    CatalogServer(Endpoint endpoint, DurableRaftStore store) {
+        this.endpoint = endpoint;
+        this.store = store;
+    }
+
+    void start() {
+        endpoint.rpc().register(CatalogProtocol.SUBMIT, this::submitTransaction);
+        endpoint.rpc().register(CatalogProtocol.GET_LEADER_VERSION, this::getLeaderVersion);
+        endpoint.messenger().listen(Service.CATALOG_WATCH, Watcher::new);
+    }
+
+    void setReplica(@Nullable RaftReplica replica) {
+        this.replica = replica;
+        schedulePublication();
+    }
+
+    /** Makes the replica's state visible after the current task, once it is durable. */
+    void schedulePublication() {
+        if (!publicationScheduled) {
+            publicationScheduled = true;
+            endpoint.scheduler().execute(this::publishChanges);
+        }
+    }
+
+    private void publishChanges() {
+        publicationScheduled = false;
+        CatalogState state =
+                replica == null ? publishedState : replica.getStateMachine().getState();
+        String leader = replica == null ? "" : replica.getLeader();
+        store.runWhenDurable(() -> {
+            if (state.getVersion() > publishedState.getVersion()) {
+                publishedState = state;
+            }
+            publishedLeader = leader;
+            watchers.forEach(Watcher::sendUpdate);
+        });
+        if (replica != null) {
+            for (PendingRequest pending : List.copyOf(pendingRequests)) {
+                advanceRequest(replica, pending);
+            }
+        }
+    }
+
+    private CompletableFuture<SubmitResponse> submitTransaction(SubmitRequest request) {
+        PendingRequest pending = new PendingRequest(request);
+        pendingRequests.add(pending);
+        Futures.addCallbacks(pending.response, response -> {}, error -> pendingRequests.remove(pending));
+        schedulePublication();
+        return Futures.setTimeout(
+                pending.response,
+                endpoint.scheduler(),
+                HOLD_TIMEOUT_NANOS,
+                "voter " + endpoint.name() + " cannot reach a majority of "
+                        + endpoint.config().catalogVoters());
+    }
+
+    private void advanceRequest(RaftReplica currentReplica, PendingRequest pending) {
+        SubmitRequest request = pending.request;
+        Boolean applied = currentReplica.getStateMachine().findOutcome(request.requestId());
+        int term = currentReplica.getNode().getTerm().getTerm();
+        if (applied != null) {
+            pendingRequests.remove(pending);
+            store.runWhenDurable(() -> pending.response.complete(createResponse(applied, request.knownVersion())));
+        } else if (currentReplica.isLeader() && pending.appendedTerm != term) {
+            pending.appendedTerm = term;
+            Futures.addCallbacks(
+                    currentReplica
+                            .getNode()
+                            .replicate(CatalogStateMachine.encodeOperation(request.requestId(), request.transaction())),
+                    result -> {},
+                    error -> LOG.debug("request {} was not committed in term {}", request.requestId(), term, error));
+        }
+    }
+
+    private SubmitResponse createResponse(boolean applied, long knownVersion) {
+        WireWriter update = new WireWriter();
+        createUpdate(knownVersion).write(update);
+        return new SubmitResponse(
+                applied,
+                publishedState.getVersion(),
+                update.size() <= MAX_INLINE_UPDATE_BYTES ? update.toByteArray() : new byte[0]);
+    }
+
+    private Update createUpdate(long knownVersion) {
+        return new Update(store.getCatalogId(), publishedLeader, publishedState.createDelta(knownVersion));
+    }
+
+    private CompletableFuture<VersionResponse> getLeaderVersion(VersionRequest request) {
+        if (replica != null && replica.isCurrentLeader()) {
+            return CompletableFuture.completedFuture(
+                    new VersionResponse(replica.getStateMachine().getState().getVersion()));
+        }
+        if (request.forwarded() || publishedLeader.isEmpty()) {
+            return CompletableFuture.failedFuture(new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "voter " + endpoint.name() + " knows no catalog leader"));
+        }
+        return endpoint.rpc()
+                .call(
+                        publishedLeader,
+                        CatalogProtocol.GET_LEADER_VERSION,
+                        new VersionRequest(true),
+                        FORWARD_TIMEOUT_NANOS);
+    }
+
+    /** One node's watch. Versions that are committed while its connection is full are sent as one delta. */
+    private final class Watcher implements SessionHandler {
+        private final Session session;
+        private long sentVersion;
+        private String sentLeader = "";
+
+        Watcher(Session session) {
+            this.session = session;
+        }
+
+        @Override
+        public void onMessage(Session sender, WireReader message) {
+            sentVersion = message.readVarLong();
+            watchers.add(this);
+            sendUpdate();
+        }
+
+        @Override
+        public void onWritable(Session writableSession) {
+            sendUpdate();
+        }
+
+        @Override
+        public void onClose(Session closedSession) {
+            watchers.remove(this);
+        }
+
+        void sendUpdate() {
+            boolean changed = publishedState.getVersion() > sentVersion || !publishedLeader.equals(sentLeader);
+            if (changed && session.isWritable()) {
+                session.send(createUpdate(sentVersion)::write);
+                sentVersion = Math.max(sentVersion, publishedState.getVersion());
+                sentLeader = publishedLeader;
+            }
+        }
+    }
+}

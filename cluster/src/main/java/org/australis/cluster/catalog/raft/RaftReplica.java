@@ -1,0 +1,123 @@
+package org.australis.cluster.catalog.raft;
+
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.report.RaftNodeReport;
+import io.microraft.transport.Transport;
+import java.util.Random;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of MicroRaft under one identity. */
+final class RaftReplica implements Transport {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftReplica.class);
+
+    /** In real time: a heartbeat every 250 ms, a leader timeout of 1 s, and election rounds of 400 to 825 ms. */
+    private static final RaftConfig CONFIG = RaftConfig.newBuilder()
+            .setLeaderHeartbeatTimeoutSecs(RaftExecutor.CLOCK_RATE)
+            .setLeaderHeartbeatPeriodSecs(1)
+            .setLeaderElectionTimeoutMillis(400L * RaftExecutor.CLOCK_RATE)
+            // A leader searches for the end of a follower's log one entry per round trip, so the log is kept short.
+            .setCommitCountToTakeSnapshot(64)
+            .setMaxPendingLogEntryCount(256)
+            .setAppendEntriesRequestBatchSize(32)
+            .setTransferSnapshotsFromFollowersEnabled(false)
+            .setRaftNodeReportPublishPeriodSecs(3600 * RaftExecutor.CLOCK_RATE)
+            .build();
+
+    private final Endpoint endpoint;
+    private final DurableRaftStore store;
+    private final VoterNetwork network;
+    private final Runnable changeListener;
+    private final RaftExecutor executor;
+    private final ElectionFilter electionFilter;
+    private final CatalogStateMachine stateMachine = new CatalogStateMachine(this::recordCommit);
+    private final RaftNode node;
+    private int lastCommitTerm;
+    private boolean failed;
+
+    /** {@code changeListener} runs when the state or the leader may have changed. */
+    RaftReplica(Endpoint endpoint, DurableRaftStore store, VoterNetwork network, Runnable changeListener) {
+        this.endpoint = endpoint;
+        this.store = store;
+        this.network = network;
+        this.changeListener = changeListener;
+        this.executor = new RaftExecutor(endpoint.environment());
+        this.electionFilter = new ElectionFilter(endpoint.name());
+        this.node = RaftNode.newBuilder()
+                .setGroupId(RaftMessageCodec.GROUP_ID)
+                .setRestoredState(store.createRestoredState())
+                .setConfig(CONFIG)
+                .setExecutor(executor)
+                .setClock(executor.createClock())
+                .setRandom(Random.from(endpoint.environment().random()))
+                .setTransport(this)
+                .setStore(store)
+                .setStateMachine(stateMachine)
+                .setRaftNodeReportListener(this::handleReport)
+                .build();
+        Futures.addCallbacks(node.start(), result -> {}, error -> LOG.error("cannot start Raft", error));
+    }
+
+    RaftNode getNode() {
+        return node;
+    }
+
+    CatalogStateMachine getStateMachine() {
+        return stateMachine;
+    }
+
+    /** Returns the node that leads the group, or empty. */
+    String getLeader() {
+        return !failed && node.getTerm().getLeaderEndpoint() instanceof VoterId leader ? leader.node() : "";
+    }
+
+    boolean isLeader() {
+        return !failed && store.getId().equals(node.getTerm().getLeaderEndpoint());
+    }
+
+    /** Returns whether this is the leader and has committed in its term, so that it has applied all earlier commits. */
+    boolean isCurrentLeader() {
+        return isLeader() && lastCommitTerm == node.getTerm().getTerm();
+    }
+
+    /** Returns whether MicroRaft has stopped because a write failed. */
+    boolean hasFailed() {
+        return failed;
+    }
+
+    void receiveMessage(RaftMessage message) {
+        if (!electionFilter.isSuppressed(message, endpoint.monotonicNanos())) {
+            node.handle(message);
+        }
+    }
+
+    void close() {
+        executor.close();
+    }
+
+    @Override
+    public void send(RaftEndpoint target, RaftMessage message) {
+        electionFilter.recordSentMessage((VoterId) target, message, endpoint.monotonicNanos());
+        store.runWhenDurable(() -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, message));
+    }
+
+    @Override
+    public boolean isReachable(RaftEndpoint target) {
+        return endpoint.messenger().isResponsive(((VoterId) target).node());
+    }
+
+    private void recordCommit() {
+        lastCommitTerm = node.getTerm().getTerm();
+        changeListener.run();
+    }
+
+    private void handleReport(RaftNodeReport report) {
+        failed |= report.getReason() == RaftNodeReport.RaftNodeReportReason.FATAL_FAILURE;
+        changeListener.run();
+    }
+}

@@ -1,0 +1,40 @@
+package org.australis.cluster.catalog.raft;
+
+import io.microraft.RaftEndpoint;
+import java.util.List;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+
+/**
+ * What a voter tells another about itself, once a second and after each change of identity or group.
+ *
+ * @param founders the initial members of the sender's group, or none
+ * @param voting false while the sender is a learner or has no group
+ * @param members the committed members that the sender knows, as of the log index {@code membersIndex}
+ */
+record VoterHello(
+        VoterId id,
+        List<RaftEndpoint> founders,
+        boolean voting,
+        RaftProgress progress,
+        long membersIndex,
+        List<RaftEndpoint> members) {
+    static VoterHello read(WireReader reader) {
+        return new VoterHello(
+                VoterId.read(reader),
+                VoterId.readList(reader),
+                reader.readBoolean(),
+                RaftProgress.read(reader),
+                reader.readVarLong(),
+                VoterId.readList(reader));
+    }
+
+    void write(WireWriter writer) {
+        VoterId.write(writer, id);
+        VoterId.writeList(writer, founders);
+        writer.writeBoolean(voting);
+        progress.write(writer);
+        writer.writeVarLong(membersIndex);
+        VoterId.writeList(writer, members);
+    }
+}
