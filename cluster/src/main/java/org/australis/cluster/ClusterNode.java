@@ -1,22 +1,66 @@
 package org.australis.cluster;
 
-import java.util.concurrent.CompletableFuture;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.australis.cluster.admin.AdminService;
+import org.australis.cluster.admin.StatusService;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.ReplicatedCatalog;
+import org.australis.cluster.catalog.raft.CatalogVoter;
+import org.australis.cluster.ingest.IngestService;
+import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.placement.LatencyMonitor;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.AdminMethods;
 
-/** Assembles the services of one node on its endpoint. */
+/** Assembles the services of one node on its endpoint. Use it on the event loop. */
 public final class ClusterNode {
     private final Endpoint endpoint;
+    private final LongSupplier heapUsedBytes;
+    private final ReplicatedCatalog catalog;
+    private final RegionTopology topology;
+    private final IngestService ingest;
 
+    /** Creates a node that reports no heap use, which keeps a simulation deterministic. */
     public ClusterNode(Endpoint endpoint) {
-        this.endpoint = endpoint;
+        this(endpoint, () -> 0);
     }
 
-    /** Recovers the node's state from its storage and starts serving. Call it once, on the event loop. */
+    /** Reads the node's copy of the catalog from its storage. */
+    public ClusterNode(Endpoint endpoint, LongSupplier heapUsedBytes) {
+        this.endpoint = endpoint;
+        this.heapUsedBytes = heapUsedBytes;
+        this.catalog = new ReplicatedCatalog(endpoint);
+        this.topology = new RegionTopology(endpoint.config(), catalog);
+        this.ingest = new IngestService(endpoint, catalog, topology);
+    }
+
+    /** Recovers the rest of the node's state and starts serving. Call it once. */
     public void start() {
-        endpoint.rpc()
-                .register(
-                        AdminMethods.PING,
-                        ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(false)));
+        if (endpoint.config().catalogVoters().contains(endpoint.name())) {
+            new CatalogVoter(endpoint).start();
+        }
+        catalog.start(this::listVotersByDistance);
+        ingest.start();
+        StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
+        new AdminService(endpoint, catalog, streams).start();
+        new StatusService(endpoint, catalog, streams, List::of, heapUsedBytes).start();
+        new LatencyMonitor(endpoint, catalog).start();
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    private List<String> listVotersByDistance() {
+        ClusterConfig config = endpoint.config();
+        List<String> regions = topology.listRegionsByDistance(endpoint.region());
+        return config.catalogVoters().stream()
+                .sorted(Comparator.comparingInt(voter -> voter.equals(endpoint.name())
+                        ? -1
+                        : regions.indexOf(config.getNode(voter).region())))
+                .toList();
     }
 }

@@ -10,6 +10,15 @@ public interface CatalogSnapshot {
 
     <T> @Nullable T find(CatalogKind<T> kind, String name);
 
+    /** Returns an entry, or throws NOT_FOUND. */
+    default <T> T get(CatalogKind<T> kind, String name) {
+        T value = find(kind, name);
+        if (value == null) {
+            throw kind.createNotFoundError(name);
+        }
+        return value;
+    }
+
     /** Returns the entries of a kind in the order of their names. */
     <T> List<T> list(CatalogKind<T> kind);
 

@@ -21,7 +21,7 @@ final class CatalogWatch implements SessionHandler {
     CatalogWatch(Messenger messenger, String voter, CatalogCopy copy) {
         this.copy = copy;
         this.voter = voter;
-        this.session = messenger.connect(voter, Service.CATALOG_WATCH, TrafficClass.BULK, this);
+        this.session = messenger.connect(voter, Service.CATALOG_WATCH, TrafficClass.CONTROL, this);
     }
 
     String getVoter() {

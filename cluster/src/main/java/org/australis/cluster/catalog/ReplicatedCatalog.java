@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import org.australis.cluster.catalog.CatalogProtocol.SubmitRequest;
 import org.australis.cluster.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.cluster.catalog.CatalogProtocol.VersionRequest;
-import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -27,12 +26,13 @@ import org.slf4j.LoggerFactory;
 public final class ReplicatedCatalog implements Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedCatalog.class);
     private static final long WATCH_CHECK_PERIOD_NANOS = 2 * Timestamps.SECOND;
+    private static final long OPTIONAL_SYNCHRONIZE_TIMEOUT_NANOS = Timestamps.SECOND;
     private static final long SUBMIT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
 
     /** A large transaction goes to the leader alone at first; a small one goes to all voters almost at once. */
     private static final long HEDGE_NANOS_PER_BYTE = 2 * Timestamps.MICROSECOND;
 
-    private record VersionWaiter(long version, CompletableFuture<CatalogSnapshot> future) {}
+    private record VersionWaiter(long version, CompletableFuture<CatalogState> future) {}
 
     private final Endpoint endpoint;
     private final CatalogCopy copy;
@@ -79,17 +79,14 @@ public final class ReplicatedCatalog implements Catalog {
         targets.addAll(endpoint.config().catalogVoters());
         long hedgeDelayNanos = HEDGE_NANOS_PER_BYTE * writer.size();
         long timeoutNanos = SUBMIT_TIMEOUT_NANOS + hedgeDelayNanos;
-        return HedgedCall.start(
-                        endpoint.scheduler(),
-                        List.copyOf(targets),
-                        hedgeDelayNanos,
-                        timeoutNanos,
-                        voter -> endpoint.rpc().call(voter, CatalogProtocol.SUBMIT, request, timeoutNanos))
-                .exceptionally(error -> {
-                    AustralisException cause = Futures.unwrapError(error);
-                    throw new AustralisException(
-                            cause.code(), "the catalog did not confirm the change: " + cause.getMessage(), cause);
-                })
+        return Futures.prefixError(
+                        HedgedCall.start(
+                                endpoint.scheduler(),
+                                List.copyOf(targets),
+                                hedgeDelayNanos,
+                                timeoutNanos,
+                                voter -> endpoint.rpc().call(voter, CatalogProtocol.SUBMIT, request, timeoutNanos)),
+                        "the catalog did not confirm the change")
                 .thenCompose(this::awaitTransaction);
     }
 
@@ -97,22 +94,31 @@ public final class ReplicatedCatalog implements Catalog {
      * Completes with a snapshot that includes every transaction acknowledged before the call, on any node. Fails with
      * UNAVAILABLE if the leader does not answer within the timeout.
      */
-    public CompletableFuture<CatalogSnapshot> synchronize(long timeoutNanos) {
+    public CompletableFuture<CatalogState> synchronize(long timeoutNanos) {
         Set<String> targets = new LinkedHashSet<>();
         watches.stream().filter(CatalogWatch::hasLeader).forEach(watch -> targets.add(watch.getVoter()));
         targets.addAll(voters);
-        return HedgedCall.start(
-                        endpoint.scheduler(),
-                        List.copyOf(targets),
-                        400 * Timestamps.MILLISECOND,
-                        timeoutNanos,
-                        voter -> endpoint.rpc()
-                                .call(
-                                        voter,
-                                        CatalogProtocol.GET_LEADER_VERSION,
-                                        new VersionRequest(false),
-                                        timeoutNanos))
+        return Futures.prefixError(
+                        HedgedCall.start(
+                                endpoint.scheduler(),
+                                List.copyOf(targets),
+                                400 * Timestamps.MILLISECOND,
+                                timeoutNanos,
+                                voter -> endpoint.rpc()
+                                        .call(
+                                                voter,
+                                                CatalogProtocol.GET_LEADER_VERSION,
+                                                new VersionRequest(false),
+                                                timeoutNanos)),
+                        "the catalog has no reachable leader")
                 .thenCompose(response -> awaitVersion(response.version(), timeoutNanos));
+    }
+
+    /** Like {@link #synchronize}, but returns the local copy if the leader is unreachable or slow. */
+    public CompletableFuture<CatalogState> trySynchronize() {
+        return isAvailable()
+                ? synchronize(OPTIONAL_SYNCHRONIZE_TIMEOUT_NANOS).exceptionally(error -> getSnapshot())
+                : CompletableFuture.completedFuture(getSnapshot());
     }
 
     private CompletableFuture<Boolean> awaitTransaction(SubmitResponse response) {
@@ -123,11 +129,11 @@ public final class ReplicatedCatalog implements Catalog {
         return awaitVersion(response.version(), SUBMIT_TIMEOUT_NANOS).thenApply(snapshot -> response.applied());
     }
 
-    private CompletableFuture<CatalogSnapshot> awaitVersion(long version, long timeoutNanos) {
+    private CompletableFuture<CatalogState> awaitVersion(long version, long timeoutNanos) {
         if (getSnapshot().getVersion() >= version) {
             return CompletableFuture.completedFuture(getSnapshot());
         }
-        CompletableFuture<CatalogSnapshot> future = new CompletableFuture<>();
+        CompletableFuture<CatalogState> future = new CompletableFuture<>();
         versionWaiters.removeIf(waiter -> waiter.future().isDone());
         versionWaiters.add(new VersionWaiter(version, future));
         return Futures.setTimeout(
@@ -138,7 +144,7 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     private void notifyListeners() {
-        CatalogSnapshot snapshot = getSnapshot();
+        CatalogState snapshot = getSnapshot();
         for (Consumer<CatalogSnapshot> listener : List.copyOf(listeners)) {
             try {
                 listener.accept(snapshot);

@@ -26,6 +26,16 @@ public record QueryEntry(
         List<StageAssignment> stages) {
     public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
 
+    public QueryEntry markDropped() {
+        return new QueryEntry(
+                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages);
+    }
+
+    /** Returns the replicas of the last stage. */
+    public List<String> listOutputNodes() {
+        return stages.getLast().replicasByPartition().getFirst();
+    }
+
     /**
      * A scan. It runs on demand on the members of each partition that it reads.
      *

@@ -75,6 +75,11 @@ public final class RegionTopology {
         return true;
     }
 
+    /** Returns how much another measurement may differ from a round trip and still count as equal. */
+    static long getToleranceNanos(long roundTripNanos) {
+        return Math.abs(roundTripNanos) / 10 + 3 * Timestamps.MILLISECOND;
+    }
+
     private long findMeasurement(String firstRegion, String secondRegion) {
         return Math.min(
                 findDirectedMeasurement(firstRegion, secondRegion), findDirectedMeasurement(secondRegion, firstRegion));

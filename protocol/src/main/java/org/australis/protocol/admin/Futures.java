@@ -37,6 +37,14 @@ public final class Futures {
                 .isDone();
     }
 
+    /** Puts {@code prefix} and a colon before the message of the future's error. */
+    public static <T> CompletableFuture<T> prefixError(CompletableFuture<T> future, String prefix) {
+        return future.exceptionally(error -> {
+            AustralisException cause = unwrapError(error);
+            throw new AustralisException(cause.code(), prefix + ": " + cause.getMessage(), cause);
+        });
+    }
+
     /** Completes with the values in order, or with an error once every future has completed. */
     public static <T> CompletableFuture<List<T>> collectAll(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))

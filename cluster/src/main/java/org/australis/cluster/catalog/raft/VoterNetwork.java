@@ -42,7 +42,7 @@ final class VoterNetwork {
         for (String voter : endpoint.config().catalogVoters()) {
             if (!voter.equals(endpoint.name())) {
                 outgoingSessions.put(
-                        voter, endpoint.messenger().connect(voter, Service.RAFT, TrafficClass.LIVE, new Sender()));
+                        voter, endpoint.messenger().connect(voter, Service.RAFT, TrafficClass.CONTROL, new Sender()));
             }
         }
     }

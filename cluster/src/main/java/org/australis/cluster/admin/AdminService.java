@@ -1,0 +1,137 @@
+package org.australis.cluster.admin;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.ReplicatedCatalog;
+import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.NameRequest;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.admin.AdminMethods.ReferenceRows;
+import org.australis.protocol.admin.AdminMethods.SqlRequest;
+import org.australis.protocol.admin.AdminMethods.SqlResponse;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.admin.AdminMethods.TableDescription;
+import org.australis.protocol.admin.HedgedCall;
+import org.australis.protocol.admin.MonitoredCall;
+import org.australis.protocol.rpc.Rpc;
+import org.australis.protocol.rpc.RpcMethod;
+import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.StatementParser;
+
+/**
+ * Serves SQL, descriptions and reference tables. A script that plans or changes the catalog runs on the coordinator: the
+ * first voter that is reachable and has a leader. So the planner is loaded on few nodes, and changes rarely conflict.
+ */
+public final class AdminService {
+    private static final RpcMethod<SqlRequest, SqlResponse> COORDINATE_SQL =
+            new RpcMethod<>("coordinate_sql", SqlRequest.class, SqlResponse.class);
+    private static final long COORDINATOR_HEDGE_NANOS = Timestamps.SECOND;
+    private static final long COORDINATOR_TIMEOUT_NANOS = 6 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+    private final DraftCommitter committer;
+    private final ScriptRunner scriptRunner;
+
+    public AdminService(Endpoint endpoint, ReplicatedCatalog catalog, StreamAdministration streams) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.committer = new DraftCommitter(catalog, endpoint.scheduler());
+        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, streams);
+    }
+
+    public void start() {
+        Rpc rpc = endpoint.rpc();
+        rpc.register(
+                AdminMethods.PING,
+                ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(catalog.isAvailable())));
+        rpc.register(AdminMethods.EXECUTE_SQL, this::executeSql);
+        rpc.register(COORDINATE_SQL, request -> parseScript(request).thenCompose(scriptRunner::runScript));
+        rpc.register(AdminMethods.DESCRIBE_TABLE, this::describeTable);
+        rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
+        rpc.register(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
+    }
+
+    private CompletableFuture<SqlResponse> executeSql(SqlRequest request) {
+        return parseScript(request)
+                .thenCompose(statements -> statements.stream().noneMatch(ScriptRunner::needsCoordinator)
+                        ? scriptRunner.runScript(statements)
+                        : selectCoordinator()
+                                .thenCompose(coordinator -> coordinator.equals(endpoint.name())
+                                        ? scriptRunner.runScript(statements)
+                                        : MonitoredCall.start(endpoint, coordinator, COORDINATE_SQL, request)));
+    }
+
+    private CompletableFuture<List<Statement>> parseScript(SqlRequest request) {
+        return endpoint.scheduler().offload(() -> StatementParser.parseScript(request.sql()));
+    }
+
+    /** Falls back to this node, where the statements that need no leader still work. */
+    private CompletableFuture<String> selectCoordinator() {
+        return HedgedCall.start(
+                        endpoint.scheduler(),
+                        endpoint.config().catalogVoters(),
+                        COORDINATOR_HEDGE_NANOS,
+                        COORDINATOR_TIMEOUT_NANOS,
+                        voter -> endpoint.rpc()
+                                .call(voter, AdminMethods.PING, new AdminMethods.Ping(), COORDINATOR_TIMEOUT_NANOS)
+                                .thenApply(response -> {
+                                    if (!response.catalogAvailable()) {
+                                        throw new AustralisException(
+                                                AustralisException.Code.UNAVAILABLE,
+                                                "voter " + voter + " knows no catalog leader");
+                                    }
+                                    return voter;
+                                }))
+                .exceptionally(error -> endpoint.name());
+    }
+
+    private CompletableFuture<SqlResponse> loadReferenceTable(ReferenceRows request) {
+        return committer.commitDraft(
+                draft -> endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft)));
+    }
+
+    private CompletableFuture<TableDescription> describeTable(NameRequest request) {
+        String name = request.name().toLowerCase(Locale.ROOT);
+        return CatalogLookup.readSnapshotWith(catalog, TableEntry.KIND, name).thenApply(snapshot -> {
+            TableEntry table = snapshot.get(TableEntry.KIND, name);
+            Map<String, List<String>> membersByRegion = new TreeMap<>();
+            snapshot.list(PartitionEntry.KIND).stream()
+                    .filter(partition -> partition.id().table().equals(name))
+                    .forEach(partition -> membersByRegion.put(partition.id().region(), partition.members()));
+            return new TableDescription(
+                    table.definition(),
+                    table.streams().stream()
+                            .map(stream -> new StreamDescription(
+                                    stream.name(), stream.site(), stream.region(), stream.start()))
+                            .toList(),
+                    membersByRegion);
+        });
+    }
+
+    private CompletableFuture<QueryDescription> describeQuery(NameRequest request) {
+        String name = request.name().toLowerCase(Locale.ROOT);
+        return CatalogLookup.readSnapshotWith(catalog, QueryEntry.KIND, name).thenApply(snapshot -> {
+            QueryEntry query = snapshot.get(QueryEntry.KIND, name);
+            return new QueryDescription(
+                    query.id(),
+                    query.name(),
+                    query.plan().schema(),
+                    query.keyColumns(),
+                    query.start(),
+                    query.maxDelayNanos(),
+                    query.stages().size() - 1,
+                    query.listOutputNodes());
+        });
+    }
+}

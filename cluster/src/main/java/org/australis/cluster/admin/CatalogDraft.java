@@ -1,0 +1,89 @@
+package org.australis.cluster.admin;
+
+import java.util.Objects;
+import org.australis.cluster.catalog.CatalogKind;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.catalog.CatalogState;
+import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.SchemaEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.metadata.ViewEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.TableDefinition;
+import org.australis.sql.catalog.SqlCatalog;
+import org.jspecify.annotations.Nullable;
+
+/** Changes to tables, views and queries that will be submitted as one transaction. Reads see the earlier changes. */
+final class CatalogDraft implements SqlCatalog {
+    /** A Raft snapshot of the catalog must fit in one message, with room for what ingest adds. */
+    private static final long MAX_CATALOG_BYTES = 24 << 20;
+
+    private final CatalogState baseState;
+    private final Transaction transaction = Transaction.create();
+    private CatalogState state;
+    private long lastQueryId;
+
+    CatalogDraft(CatalogState baseState) {
+        this.baseState = baseState;
+        this.state = baseState;
+        SchemaEntry schema = baseState.find(SchemaEntry.KIND, SchemaEntry.NAME);
+        this.lastQueryId = schema == null ? 0 : schema.lastQueryId();
+    }
+
+    CatalogSnapshot getSnapshot() {
+        return state;
+    }
+
+    long allocateQueryId() {
+        return ++lastQueryId;
+    }
+
+    <T> void putEntry(CatalogKind<T> kind, String name, T value) {
+        Transaction change = Transaction.create();
+        change.put(kind, name, value);
+        if (state.getEntryVersion(kind, name) == 0
+                && state.getSizeBytes() + change.getSizeBytes() > MAX_CATALOG_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "'" + name + "' would make the catalog larger than its limit of " + MAX_CATALOG_BYTES + " bytes");
+        }
+        applyChange(kind, name, change);
+    }
+
+    void deleteEntry(CatalogKind<?> kind, String name) {
+        Transaction change = Transaction.create();
+        change.delete(kind, name);
+        applyChange(kind, name, change);
+    }
+
+    boolean isEmpty() {
+        return transaction.expectedVersions().isEmpty();
+    }
+
+    /** Returns the transaction. It fails if a changed entry, or any table, view or query, has changed meanwhile. */
+    Transaction createTransaction() {
+        transaction.requireUnchanged(baseState, SchemaEntry.KIND, SchemaEntry.NAME);
+        transaction.put(SchemaEntry.KIND, SchemaEntry.NAME, new SchemaEntry(lastQueryId));
+        return transaction;
+    }
+
+    @Override
+    public @Nullable TableDefinition findTable(String name) {
+        TableEntry table = state.find(TableEntry.KIND, name);
+        return table == null ? null : table.definition();
+    }
+
+    @Override
+    public @Nullable String findViewText(String name) {
+        ViewEntry view = state.find(ViewEntry.KIND, name);
+        return view == null ? null : view.sql();
+    }
+
+    private void applyChange(CatalogKind<?> kind, String name, Transaction change) {
+        state = Objects.requireNonNull(state.apply(change));
+        transaction.requireUnchanged(baseState, kind, name);
+        transaction.puts().remove(kind.toKey(name));
+        transaction.puts().putAll(change.puts());
+        transaction.deletes().addAll(change.deletes());
+    }
+}

@@ -1,0 +1,44 @@
+package org.australis.cluster.admin;
+
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.CatalogKind;
+import org.australis.cluster.catalog.CatalogState;
+import org.australis.cluster.catalog.ReplicatedCatalog;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.Futures;
+
+/** Reads that reflect the client's earlier statements whenever the leader is reachable, and work when it is not. */
+final class CatalogLookup {
+    private static final long CONFIRMATION_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+
+    private CatalogLookup() {}
+
+    /** Completes with a snapshot that has the entry, or fails with NOT_FOUND, or UNAVAILABLE if the node has no copy. */
+    static CompletableFuture<CatalogState> readSnapshotWith(
+            ReplicatedCatalog catalog, CatalogKind<?> kind, String name) {
+        if (catalog.getSnapshot().getEntryVersion(kind, name) != 0) {
+            return catalog.trySynchronize().thenApply(snapshot -> requireEntry(snapshot, kind, name));
+        }
+        return catalog.synchronize(CONFIRMATION_TIMEOUT_NANOS).handle((snapshot, error) -> {
+            CatalogState copy = catalog.getSnapshot();
+            if (error == null || copy.getEntryVersion(kind, name) != 0) {
+                return requireEntry(copy, kind, name);
+            }
+            if (copy.getVersion() == 0) {
+                throw Futures.unwrapError(error);
+            }
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    kind.createNotFoundError(name).getMessage()
+                            + " in this node's copy of the catalog, which may be stale because no catalog leader is reachable");
+        });
+    }
+
+    private static CatalogState requireEntry(CatalogState snapshot, CatalogKind<?> kind, String name) {
+        if (snapshot.getEntryVersion(kind, name) == 0) {
+            throw kind.createNotFoundError(name);
+        }
+        return snapshot;
+    }
+}

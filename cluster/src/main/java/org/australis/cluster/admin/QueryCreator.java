@@ -1,0 +1,100 @@
+package org.australis.cluster.admin;
+
+import java.util.List;
+import java.util.Set;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.ReferenceTableEntry;
+import org.australis.cluster.placement.QueryPlacer;
+import org.australis.cluster.placement.ScanInput;
+import org.australis.core.AustralisException;
+import org.australis.core.AustralisException.Code;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.QueryPlanner;
+import org.australis.sql.statement.QueryOptions;
+import org.australis.sql.statement.Statement;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and places queries against a draft. It runs outside the event loop. */
+final class QueryCreator {
+    private final CatalogDraft draft;
+    private final ClusterConfig config;
+    private final Set<String> unreachableNodes;
+    private @Nullable QueryPlacer placer;
+
+    QueryCreator(CatalogDraft draft, ClusterConfig config, Set<String> unreachableNodes) {
+        this.draft = draft;
+        this.config = config;
+        this.unreachableNodes = unreachableNodes;
+    }
+
+    /** Adds the query to the draft, and returns the statement's message. */
+    String createQuery(Statement.CreateQuery statement, InputTimes inputTimes) {
+        String name = statement.name();
+        QueryOptions options = statement.options();
+        QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, name);
+        if (existing != null) {
+            throw statement
+                    .position()
+                    .createError(
+                            Code.CONFLICT,
+                            existing.dropped()
+                                    ? "the record of a dropped query named '" + name
+                                            + "' is still kept; run DROP QUERY " + name + " PURGE first"
+                                    : "a query named '" + name + "' already exists");
+        }
+        QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
+        List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
+        return statement.position().locateErrors(() -> {
+            requireLoadedReferenceTables(plan);
+            long start = inputTimes.resolveStart(options.start(), plan);
+            QueryPlacer.Assignment assignment = placeQuery(plan, options);
+            draft.putEntry(
+                    QueryEntry.KIND,
+                    name,
+                    new QueryEntry(
+                            draft.allocateQueryId(),
+                            name,
+                            statement.select().text(),
+                            plan,
+                            keyColumns,
+                            start,
+                            options.maxDelayNanos(),
+                            options.retentionNanos(),
+                            false,
+                            assignment.scans(),
+                            assignment.stages()));
+            return "created query " + name + " with start " + Timestamps.format(start);
+        });
+    }
+
+    /** Describes the query as it would be created now. */
+    List<String> explainSelect(Statement.ExplainSelect statement) {
+        QueryOptions options = statement.options();
+        QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
+        QueryPlacer.Assignment assignment = statement.position().locateErrors(() -> placeQuery(plan, options));
+        return QueryExplainer.describePlacement(plan, assignment, options.maxDelayNanos(), draft.getSnapshot());
+    }
+
+    private QueryPlacer.Assignment placeQuery(QueryPlan plan, QueryOptions options) {
+        if (placer == null) {
+            placer = new QueryPlacer(config, draft.getSnapshot(), unreachableNodes);
+        }
+        return placer.placeQuery(
+                plan,
+                options,
+                plan.scans().stream()
+                        .map(scan -> ScanInput.resolve(scan, draft.getSnapshot()))
+                        .toList());
+    }
+
+    private void requireLoadedReferenceTables(QueryPlan plan) {
+        for (String table : plan.referenceTables()) {
+            if (draft.getSnapshot().getEntryVersion(ReferenceTableEntry.KIND, table) == 0) {
+                throw AustralisException.invalid("reference table '" + table
+                        + "' is not loaded; load it with 'australis ingest " + table + " FILE' before a query uses it");
+            }
+        }
+    }
+}

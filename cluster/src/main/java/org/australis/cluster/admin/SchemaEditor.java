@@ -1,0 +1,126 @@
+package org.australis.cluster.admin;
+
+import java.util.List;
+import org.australis.cluster.catalog.CatalogKind;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.ReferenceTableEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.metadata.ViewEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.AustralisException.Code;
+import org.australis.core.schema.TableDefinition;
+import org.australis.sql.QueryPlanner;
+import org.australis.sql.ViewDescription;
+import org.australis.sql.statement.Statement;
+
+/** Applies the statements on tables and views, and DROP QUERY, to a draft. Each returns its message. */
+final class SchemaEditor {
+    private final CatalogDraft draft;
+
+    SchemaEditor(CatalogDraft draft) {
+        this.draft = draft;
+    }
+
+    /** Applies a statement completely or not at all. */
+    String applyStatement(Statement statement) {
+        if (statement instanceof Statement.CreateView view) {
+            return createView(view);
+        }
+        return statement.position().locateErrors(() -> switch (statement) {
+            case Statement.CreateTable table -> createTable(table.definition());
+            case Statement.DropQuery drop -> dropQuery(drop);
+            case Statement.DropView drop -> dropView(drop);
+            case Statement.DropTable drop -> dropTable(drop);
+            default -> throw new IllegalArgumentException("not a schema change: " + statement);
+        });
+    }
+
+    private String createTable(TableDefinition definition) {
+        requireUnusedName(definition.name());
+        draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
+        return "created table " + definition.name();
+    }
+
+    private String createView(Statement.CreateView view) {
+        // The planner's errors have their own, more exact position.
+        ViewDescription description = QueryPlanner.validateView(view.select(), draft);
+        return view.position().locateErrors(() -> {
+            requireUnusedName(view.name());
+            draft.putEntry(
+                    ViewEntry.KIND,
+                    view.name(),
+                    new ViewEntry(view.name(), view.select().text(), description.dependencies()));
+            return "created view " + view.name();
+        });
+    }
+
+    private String dropQuery(Statement.DropQuery drop) {
+        QueryEntry query = draft.getSnapshot().find(QueryEntry.KIND, drop.name());
+        if (query == null) {
+            return reportAbsence(QueryEntry.KIND, drop.name(), drop.ifExists());
+        }
+        if (drop.purge()) {
+            draft.deleteEntry(QueryEntry.KIND, drop.name());
+            return "dropped query " + drop.name() + " and purged its record";
+        }
+        draft.putEntry(QueryEntry.KIND, drop.name(), query.markDropped());
+        return "dropped query " + drop.name() + "; its record is kept";
+    }
+
+    private String dropView(Statement.DropView drop) {
+        if (draft.findViewText(drop.name()) == null) {
+            return reportAbsence(ViewEntry.KIND, drop.name(), drop.ifExists());
+        }
+        requireNoDependentView(drop.name());
+        draft.deleteEntry(ViewEntry.KIND, drop.name());
+        return "dropped view " + drop.name();
+    }
+
+    private String dropTable(Statement.DropTable drop) {
+        String name = drop.name();
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        TableEntry table = snapshot.find(TableEntry.KIND, name);
+        if (table == null) {
+            return reportAbsence(TableEntry.KIND, name, drop.ifExists());
+        }
+        if (!table.streams().isEmpty()) {
+            throw new AustralisException(Code.CONFLICT, "table '" + name + "' has streams, so it cannot be dropped");
+        }
+        requireNoDependentView(name);
+        for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
+            if (query.plan().referenceTables().contains(name)
+                    || query.plan().scans().stream()
+                            .anyMatch(scan -> scan.table().equals(name))) {
+                throw new AustralisException(
+                        Code.CONFLICT, "query '" + query.name() + "' reads '" + name + "'; drop it with PURGE first");
+            }
+        }
+        draft.deleteEntry(TableEntry.KIND, name);
+        draft.deleteEntry(ReferenceTableEntry.KIND, name);
+        return "dropped table " + name;
+    }
+
+    private void requireUnusedName(String name) {
+        if (draft.findTable(name) != null || draft.findViewText(name) != null) {
+            throw new AustralisException(Code.CONFLICT, "a table or view named '" + name + "' already exists");
+        }
+    }
+
+    private void requireNoDependentView(String name) {
+        for (ViewEntry view : draft.getSnapshot().list(ViewEntry.KIND)) {
+            if (view.dependencies().contains(name)) {
+                throw new AustralisException(
+                        Code.CONFLICT, "view '" + view.name() + "' reads '" + name + "'; drop it first");
+            }
+        }
+    }
+
+    private static String reportAbsence(CatalogKind<?> kind, String name, boolean ifExists) {
+        AustralisException error = kind.createNotFoundError(name);
+        if (!ifExists) {
+            throw error;
+        }
+        return String.valueOf(error.getMessage());
+    }
+}

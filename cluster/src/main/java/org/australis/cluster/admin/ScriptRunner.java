@@ -1,0 +1,149 @@
+package org.australis.cluster.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.cluster.catalog.CatalogState;
+import org.australis.cluster.catalog.ReplicatedCatalog;
+import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods.SqlResponse;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.protocol.admin.Futures;
+import org.australis.sql.statement.Statement;
+
+/** Runs the statements of a script in order, up to the first error. Consecutive statements of one kind run as a group. */
+final class ScriptRunner {
+    private static final long SYNCHRONIZE_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
+    private static final long MEASUREMENT_POLL_NANOS = 100 * Timestamps.MILLISECOND;
+
+    /** How long after start-up a placement waits for round trips. Later, a region that never answered counts as far. */
+    private static final long MEASUREMENT_TIMEOUT_NANOS = 20 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+    private final RegionTopology topology;
+    private final SchemaStatements schemaStatements;
+    private final StreamStatements streamStatements;
+    private final long measurementDeadlineNanos;
+
+    ScriptRunner(Endpoint endpoint, ReplicatedCatalog catalog, DraftCommitter committer, StreamAdministration streams) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.topology = new RegionTopology(endpoint.config(), catalog);
+        this.schemaStatements = new SchemaStatements(endpoint, committer, streams);
+        this.streamStatements = new StreamStatements(endpoint.config(), streams);
+        this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
+    }
+
+    /** Returns whether a statement needs the planner or changes the catalog. */
+    static boolean needsCoordinator(Statement statement) {
+        return isSchemaChange(statement)
+                || statement instanceof Statement.CreateStream
+                || statement instanceof Statement.ExplainSelect;
+    }
+
+    CompletableFuture<SqlResponse> runScript(List<Statement> statements) {
+        CompletableFuture<SqlResponse> response = new CompletableFuture<>();
+        runFrom(statements, new ArrayList<>(), response);
+        return response;
+    }
+
+    private void runFrom(
+            List<Statement> statements, List<StatementResult> results, CompletableFuture<SqlResponse> response) {
+        if (statements.isEmpty()) {
+            response.complete(new SqlResponse(results));
+            return;
+        }
+        int groupSize = 1;
+        while (groupSize < statements.size() && isSameGroup(statements.getFirst(), statements.get(groupSize))) {
+            groupSize++;
+        }
+        List<Statement> group = statements.subList(0, groupSize);
+        Futures.addCallbacks(
+                awaitMeasurements(group).thenCompose(ready -> runGroup(group)),
+                groupResults -> {
+                    results.addAll(groupResults);
+                    endpoint.scheduler()
+                            .execute(() ->
+                                    runFrom(statements.subList(group.size(), statements.size()), results, response));
+                },
+                error -> response.completeExceptionally(
+                        error.code() == AustralisException.Code.INTERNAL && error.getCause() != null
+                                ? error.getCause()
+                                : error));
+    }
+
+    private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group) {
+        return switch (group.getFirst()) {
+            case Statement.CreateStream _ ->
+                catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS)
+                        .thenCompose(snapshot ->
+                                streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
+            case Statement.AlterStream _ ->
+                catalog.trySynchronize()
+                        .thenCompose(snapshot ->
+                                streamStatements.alterStreams(castAll(group, Statement.AlterStream.class), snapshot));
+            case Statement.AlterSite site ->
+                catalog.trySynchronize().thenCompose(snapshot -> streamStatements.alterSite(site, snapshot));
+            case Statement.Show show ->
+                readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
+            case Statement.ExplainQuery explain ->
+                readCatalog(snapshot -> StatementResults.createPlan(QueryExplainer.describeQuery(
+                        explain.position().locateErrors(() -> snapshot.get(QueryEntry.KIND, explain.name())),
+                        snapshot)));
+            case Statement.ExplainSelect explain ->
+                readCatalog(snapshot -> StatementResults.createPlan(
+                        new QueryCreator(new CatalogDraft(snapshot), endpoint.config(), Set.of())
+                                .explainSelect(explain)));
+            default -> schemaStatements.executeStatements(group);
+        };
+    }
+
+    private CompletableFuture<List<StatementResult>> readCatalog(Function<CatalogState, StatementResult> reader) {
+        return catalog.trySynchronize()
+                .thenCompose(snapshot -> endpoint.scheduler().offload(() -> List.of(reader.apply(snapshot))));
+    }
+
+    private CompletableFuture<Boolean> awaitMeasurements(List<Statement> group) {
+        boolean placing = group.stream()
+                .anyMatch(statement -> statement instanceof Statement.CreateStream
+                        || statement instanceof Statement.CreateQuery
+                        || statement instanceof Statement.ExplainSelect);
+        if (!placing || endpoint.monotonicNanos() >= measurementDeadlineNanos || topology.isMeasured()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> delay = new CompletableFuture<>();
+        endpoint.scheduler().schedule(MEASUREMENT_POLL_NANOS, () -> delay.complete(true));
+        return delay.thenCompose(elapsed -> awaitMeasurements(group));
+    }
+
+    private static boolean isSameGroup(Statement first, Statement next) {
+        if (first instanceof Statement.CreateStream stream && next instanceof Statement.CreateStream nextStream) {
+            return stream.table().equals(nextStream.table());
+        }
+        if (first instanceof Statement.AlterStream alter && next instanceof Statement.AlterStream nextAlter) {
+            return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
+        }
+        return isSchemaChange(first) && isSchemaChange(next);
+    }
+
+    private static boolean isSchemaChange(Statement statement) {
+        return statement instanceof Statement.CreateTable
+                || statement instanceof Statement.CreateView
+                || statement instanceof Statement.CreateQuery
+                || statement instanceof Statement.DropTable
+                || statement instanceof Statement.DropView
+                || statement instanceof Statement.DropQuery;
+    }
+
+    private static <T> List<T> castAll(List<Statement> statements, Class<T> type) {
+        return statements.stream().map(type::cast).toList();
+    }
+}

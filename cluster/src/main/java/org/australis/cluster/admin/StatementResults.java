@@ -1,0 +1,91 @@
+package org.australis.cluster.admin;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.ReferenceTableEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.metadata.ViewEntry;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.sql.statement.Statement;
+
+/** Builds the results of statements. SHOW reads only the catalog, so it works during a split. */
+final class StatementResults {
+    private StatementResults() {}
+
+    static StatementResult createMessage(String message) {
+        return new StatementResult(message, List.of(), List.of());
+    }
+
+    static StatementResult createPlan(List<String> lines) {
+        return new StatementResult(
+                "", List.of("plan"), lines.stream().map(List::of).toList());
+    }
+
+    static StatementResult createListing(Statement.ShowTarget target, CatalogSnapshot snapshot) {
+        return switch (target) {
+            case QUERIES ->
+                createTable(
+                        List.of("name", "state", "start", "max_delay", "retention", "stages", "output_nodes"),
+                        snapshot.list(QueryEntry.KIND).stream().map(StatementResults::describeQuery));
+            case TABLES ->
+                createTable(
+                        List.of("name", "kind", "streams", "columns"),
+                        snapshot.list(TableEntry.KIND).stream().map(table -> describeTable(table, snapshot)));
+            case STREAMS ->
+                createTable(
+                        List.of("table", "name", "site", "region", "start"),
+                        snapshot.list(TableEntry.KIND).stream()
+                                .flatMap(table -> table.streams().stream()
+                                        .map(stream -> List.of(
+                                                table.definition().name(),
+                                                stream.name(),
+                                                stream.site(),
+                                                stream.region(),
+                                                Timestamps.format(stream.start())))));
+            case VIEWS ->
+                createTable(
+                        List.of("name", "sql"),
+                        snapshot.list(ViewEntry.KIND).stream().map(view -> List.of(view.name(), view.sql())));
+        };
+    }
+
+    private static StatementResult createTable(List<String> columns, Stream<List<String>> rows) {
+        return new StatementResult("", columns, rows.toList());
+    }
+
+    private static List<String> describeQuery(QueryEntry query) {
+        return List.of(
+                query.name(),
+                query.dropped() ? "dropped" : "running",
+                Timestamps.format(query.start()),
+                Durations.formatDuration(query.maxDelayNanos()),
+                query.retentionNanos() == Timestamps.END
+                        ? "unlimited"
+                        : Durations.formatDuration(query.retentionNanos()),
+                Integer.toString(query.stages().size()),
+                String.join(", ", query.listOutputNodes()));
+    }
+
+    private static List<String> describeTable(TableEntry table, CatalogSnapshot snapshot) {
+        TableDefinition definition = table.definition();
+        String kind = "stream";
+        if (definition.reference()) {
+            kind = snapshot.getEntryVersion(ReferenceTableEntry.KIND, definition.name()) == 0
+                    ? "reference, not loaded"
+                    : "reference";
+        }
+        return List.of(
+                definition.name(),
+                kind,
+                Integer.toString(table.streams().size()),
+                definition.schema().fields().stream()
+                        .map(field -> field.name() + " " + field.type())
+                        .collect(Collectors.joining(", ")));
+    }
+}

@@ -1,0 +1,173 @@
+package org.australis.cluster.admin;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.catalog.ReplicatedCatalog;
+import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.NameRequest;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.ClusterStatus.NodeStatus;
+import org.australis.protocol.admin.ClusterStatus.QueryStatus;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.rpc.RpcMethod;
+
+/** Serves GET_STATUS by asking every node, so it shows what is reachable from this side of a split. */
+public final class StatusService {
+    private static final RpcMethod<ReportRequest, NodeReport> GET_NODE_REPORT =
+            new RpcMethod<>("get_node_report", ReportRequest.class, NodeReport.class);
+
+    /** {@code queryId} selects the fragments of one query, or is 0 for all. */
+    record ReportRequest(long queryId) {}
+
+    record NodeReport(boolean ready, long heapUsedBytes, List<FragmentStatus> fragments) {}
+
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+    private final StreamAdministration streams;
+    private final Supplier<List<FragmentStatus>> localFragments;
+    private final LongSupplier heapUsedBytes;
+
+    public StatusService(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            StreamAdministration streams,
+            Supplier<List<FragmentStatus>> localFragments,
+            LongSupplier heapUsedBytes) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.streams = streams;
+        this.localFragments = localFragments;
+        this.heapUsedBytes = heapUsedBytes;
+    }
+
+    public void start() {
+        endpoint.rpc().register(GET_NODE_REPORT, request -> CompletableFuture.completedFuture(createReport(request)));
+        endpoint.rpc().register(AdminMethods.GET_STATUS, this::getStatus);
+    }
+
+    private NodeReport createReport(ReportRequest request) {
+        return new NodeReport(
+                catalog.getSnapshot().getVersion() > 0,
+                heapUsedBytes.getAsLong(),
+                localFragments.get().stream()
+                        .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
+                        .toList());
+    }
+
+    private CompletableFuture<ClusterStatus> getStatus(NameRequest request) {
+        String name = request.name().toLowerCase(Locale.ROOT);
+        if (name.isEmpty()) {
+            return catalog.trySynchronize()
+                    .thenCompose(snapshot -> collectStatus(
+                            snapshot,
+                            0,
+                            snapshot.list(QueryEntry.KIND).stream()
+                                    .filter(query -> !query.dropped())
+                                    .toList(),
+                            snapshot.list(TableEntry.KIND).stream()
+                                    .map(table -> table.definition().name())
+                                    .toList()));
+        }
+        return CatalogLookup.readSnapshotWith(catalog, QueryEntry.KIND, name).thenCompose(snapshot -> {
+            QueryEntry query = snapshot.get(QueryEntry.KIND, name);
+            return collectStatus(
+                    snapshot,
+                    query.id(),
+                    List.of(query),
+                    query.plan().scans().stream()
+                            .map(QueryPlan.Scan::table)
+                            .distinct()
+                            .toList());
+        });
+    }
+
+    private CompletableFuture<ClusterStatus> collectStatus(
+            CatalogSnapshot snapshot, long queryId, List<QueryEntry> queries, List<String> tables) {
+        List<FragmentStatus> fragments = new ArrayList<>();
+        CompletableFuture<List<NodeStatus>> nodes = Futures.collectAll(endpoint.config().nodes().stream()
+                .map(node -> endpoint.rpc()
+                        .call(node.name(), GET_NODE_REPORT, new ReportRequest(queryId), NodeProbe.TIMEOUT_NANOS)
+                        .handle((report, error) -> {
+                            if (error != null) {
+                                return new NodeStatus(node.name(), node.region(), node.url(), false, false, 0);
+                            }
+                            fragments.addAll(report.fragments());
+                            return new NodeStatus(
+                                    node.name(),
+                                    node.region(),
+                                    node.url(),
+                                    true,
+                                    report.ready(),
+                                    report.heapUsedBytes());
+                        }))
+                .toList());
+        CompletableFuture<List<List<StreamStatus>>> streamsByTable = Futures.collectAll(tables.stream()
+                .filter(table -> !snapshot.get(TableEntry.KIND, table).streams().isEmpty())
+                .map(streams::listStreamStatuses)
+                .toList());
+        return nodes.thenCombine(
+                streamsByTable,
+                (nodeStatuses, streamStatuses) -> new ClusterStatus(
+                        catalog.isAvailable() && new RegionTopology(endpoint.config(), catalog).isMeasured(),
+                        catalog.isAvailable(),
+                        nodeStatuses,
+                        streamStatuses.stream().flatMap(List::stream).toList(),
+                        queries.stream()
+                                .map(query -> summarizeQuery(query, fragments))
+                                .toList()));
+    }
+
+    private static QueryStatus summarizeQuery(QueryEntry query, List<FragmentStatus> allFragments) {
+        List<FragmentStatus> fragments = allFragments.stream()
+                .filter(fragment -> fragment.queryId() == query.id())
+                .sorted(Comparator.comparingInt(FragmentStatus::stage)
+                        .thenComparingInt(FragmentStatus::partition)
+                        .thenComparing(FragmentStatus::node))
+                .toList();
+        int outputStage = query.stages().size() - 1;
+        MissingInput missingOutput = new MissingInput(
+                MissingInput.Cause.ABSENT,
+                "",
+                "",
+                List.of(),
+                query.name() + " stage " + (outputStage + 1),
+                query.start());
+        return fragments.stream()
+                .filter(fragment -> fragment.stage() == outputStage)
+                .max(Comparator.comparing((FragmentStatus fragment) -> fragment.state() != FeedState.STALLED)
+                        .thenComparingLong(FragmentStatus::stableFrontier)
+                        .thenComparingLong(FragmentStatus::liveFrontier))
+                .map(output -> new QueryStatus(
+                        query.name(),
+                        output.state(),
+                        query.maxDelayNanos(),
+                        output.stableFrontier(),
+                        output.liveFrontier(),
+                        output.missing(),
+                        fragments))
+                .orElse(new QueryStatus(
+                        query.name(),
+                        FeedState.STALLED,
+                        query.maxDelayNanos(),
+                        query.start(),
+                        query.start(),
+                        List.of(missingOutput),
+                        fragments));
+    }
+}

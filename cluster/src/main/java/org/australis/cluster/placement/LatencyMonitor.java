@@ -1,0 +1,162 @@
+package org.australis.cluster.placement;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.RegionLatencyEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.admin.HedgedCall;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Measures the round trips from this node's region to every region, and records them in the catalog. The region's first
+ * live node does it, at start-up and then at growing intervals.
+ */
+public final class LatencyMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(LatencyMonitor.class);
+    private static final int MAX_CANDIDATE_COUNT = 3;
+    private static final int SAMPLE_COUNT = 4;
+    private static final long PING_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
+    private static final long MIN_PERIOD_NANOS = Timestamps.SECOND;
+    private static final long MAX_PERIOD_NANOS = 120 * Timestamps.SECOND;
+
+    /** Load and relaying inflate a measurement, so an increase must last this many rounds. A decrease counts at once. */
+    private static final int LASTING_ROUND_COUNT = 3;
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final List<String> regions;
+    private final Map<String, Integer> increaseCountsByRegion = new HashMap<>();
+    private long periodNanos = MIN_PERIOD_NANOS;
+
+    public LatencyMonitor(Endpoint endpoint, Catalog catalog) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.regions = endpoint.config().listRegions();
+    }
+
+    public void start() {
+        if (listCandidates(endpoint.region()).contains(endpoint.name())) {
+            runRound();
+        }
+    }
+
+    private List<String> listCandidates(String region) {
+        return endpoint.config().listNodeNames(region).stream()
+                .limit(MAX_CANDIDATE_COUNT)
+                .toList();
+    }
+
+    private void runRound() {
+        List<String> candidates = listCandidates(endpoint.region());
+        List<String> predecessors = candidates.subList(0, candidates.indexOf(endpoint.name()));
+        CompletableFuture<Boolean> round = findLiveNode(predecessors)
+                .thenCompose(predecessor -> predecessor.isPresent()
+                        ? CompletableFuture.completedFuture(true)
+                        : Futures.collectAll(regions.stream()
+                                        .map(this::measureRegion)
+                                        .toList())
+                                .thenCompose(this::recordMeasurements));
+        Futures.addCallbacks(round, recorded -> scheduleRound(), error -> {
+            LOG.debug("cannot record the round trips of region {}: {}", endpoint.region(), error.getMessage());
+            scheduleRound();
+        });
+    }
+
+    private void scheduleRound() {
+        periodNanos = findRecordedRoundTrips().size() < regions.size()
+                ? MIN_PERIOD_NANOS
+                : Math.min(4 * periodNanos, MAX_PERIOD_NANOS);
+        endpoint.scheduler().schedule(periodNanos, this::runRound);
+    }
+
+    private Map<String, Long> findRecordedRoundTrips() {
+        RegionLatencyEntry entry = catalog.getSnapshot().find(RegionLatencyEntry.KIND, endpoint.region());
+        return entry == null ? Map.of() : entry.roundTripNanosByRegion();
+    }
+
+    /** Returns the smallest of several round trips, or nothing if the region does not answer. */
+    private CompletableFuture<Optional<Long>> measureRegion(String region) {
+        List<String> targets = new ArrayList<>(listCandidates(region));
+        if (targets.remove(endpoint.name())) {
+            targets.addLast(endpoint.name());
+        }
+        return findLiveNode(targets)
+                .thenCompose(node -> node.isEmpty()
+                        ? CompletableFuture.completedFuture(Optional.<Long>empty())
+                        : sampleRoundTrips(node.get(), SAMPLE_COUNT, Long.MAX_VALUE)
+                                .thenApply(Optional::of))
+                .exceptionally(error -> Optional.empty());
+    }
+
+    private CompletableFuture<Optional<String>> findLiveNode(List<String> nodeNames) {
+        if (nodeNames.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return HedgedCall.start(
+                        endpoint.scheduler(),
+                        nodeNames,
+                        Timestamps.SECOND,
+                        PING_TIMEOUT_NANOS,
+                        node -> sendPing(node).thenApply(response -> Optional.of(node)))
+                .exceptionally(error -> Optional.empty());
+    }
+
+    private CompletableFuture<Long> sampleRoundTrips(String node, int remainingCount, long minNanos) {
+        if (remainingCount == 0) {
+            return CompletableFuture.completedFuture(minNanos);
+        }
+        long startNanos = endpoint.monotonicNanos();
+        return sendPing(node)
+                .thenCompose(response -> sampleRoundTrips(
+                        node, remainingCount - 1, Math.min(minNanos, endpoint.monotonicNanos() - startNanos)));
+    }
+
+    private CompletableFuture<AdminMethods.PingResponse> sendPing(String node) {
+        return endpoint.rpc().call(node, AdminMethods.PING, new AdminMethods.Ping(), PING_TIMEOUT_NANOS);
+    }
+
+    private CompletableFuture<Boolean> recordMeasurements(List<Optional<Long>> measurements) {
+        Map<String, Long> recorded = findRecordedRoundTrips();
+        Map<String, Long> updated = new TreeMap<>(recorded);
+        for (int index = 0; index < regions.size(); index++) {
+            String region = regions.get(index);
+            measurements
+                    .get(index)
+                    .filter(nanos -> isLastingChange(region, recorded.get(region), nanos))
+                    .ifPresent(nanos -> updated.put(region, nanos));
+        }
+        if (updated.equals(recorded)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        Transaction transaction = Transaction.create();
+        transaction.requireUnchanged(catalog.getSnapshot(), RegionLatencyEntry.KIND, endpoint.region());
+        transaction.put(RegionLatencyEntry.KIND, endpoint.region(), new RegionLatencyEntry(endpoint.region(), updated));
+        return catalog.submit(transaction);
+    }
+
+    private boolean isLastingChange(String region, @Nullable Long recordedNanos, long measuredNanos) {
+        if (recordedNanos == null
+                || Math.abs(measuredNanos - recordedNanos) <= RegionTopology.getToleranceNanos(recordedNanos)) {
+            increaseCountsByRegion.remove(region);
+            return recordedNanos == null;
+        }
+        if (measuredNanos > recordedNanos
+                && increaseCountsByRegion.merge(region, 1, Integer::sum) < LASTING_ROUND_COUNT) {
+            return false;
+        }
+        increaseCountsByRegion.remove(region);
+        return true;
+    }
+}
