@@ -9,7 +9,7 @@ import picocli.CommandLine.ScopeType;
         name = "australis",
         description = "Replicated continuous SQL that answers through failures and corrects itself.",
         footer = "%nIn a checkout, './australis test' runs every check that CI runs.",
-        subcommands = {})
+        subcommands = {DemoCommand.class, ClusterCommand.class, BenchCommand.class})
 public final class Main {
     @CommandLine.Option(
             names = {"-h", "--help"},

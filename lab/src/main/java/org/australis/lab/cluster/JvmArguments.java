@@ -1,0 +1,48 @@
+package org.australis.lab.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.lab.wan.WanEmulatorMain;
+
+/** The command lines of a local cluster's JVMs. */
+final class JvmArguments {
+    /** Named as text, because this module does not depend on the server. */
+    private static final String NODE_MAIN_CLASS = "org.australis.server.NodeMain";
+
+    private static final List<String> COMMON_OPTIONS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:CICompilerCount=2",
+            "--enable-native-access=ALL-UNNAMED");
+
+    private JvmArguments() {}
+
+    /** Returns the name of a node's garbage collection log, in the log directory. */
+    static String formatGcLogName(String nodeName) {
+        return nodeName + ".gc.log";
+    }
+
+    static List<String> createForNode(Path clusterDirectory, String nodeName, LocalClusterOptions options) {
+        List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
+        arguments.add("-Xms" + options.heapMebibytes() + "m");
+        arguments.add("-Xmx" + options.heapMebibytes() + "m");
+        // Asynchronous, so that a busy disk does not extend a pause. The working directory is the log directory.
+        arguments.add("-Xlog:async");
+        arguments.add("-Xlog:gc:file=" + formatGcLogName(nodeName) + ":timemillis:filecount=2,filesize=8m");
+        arguments.add("-XX:+PerfDisableSharedMem");
+        arguments.addAll(options.jvmOptions());
+        arguments.addAll(List.of(NODE_MAIN_CLASS, "--cluster", clusterDirectory.toString(), "--name", nodeName));
+        return arguments;
+    }
+
+    static List<String> createForEmulator(Path clusterDirectory) {
+        List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
+        // A small young generation keeps pauses, which add to every emulated delay, near a millisecond.
+        arguments.addAll(List.of("-Xmn32m", "-Xmx1g", "-XX:MaxDirectMemorySize=8g", "-XX:+PerfDisableSharedMem"));
+        arguments.add("-Dio.netty.leakDetection.level=disabled");
+        arguments.addAll(List.of(WanEmulatorMain.class.getName(), clusterDirectory.toString()));
+        return arguments;
+    }
+}

@@ -1,0 +1,54 @@
+package org.australis.lab.skywatch;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.australis.core.AustralisException;
+import org.australis.lab.cluster.LocalCluster;
+import org.australis.lab.skywatch.report.BenchmarkReport;
+import org.australis.lab.skywatch.report.RunVerifier;
+import org.australis.lab.skywatch.run.BenchmarkRun;
+import org.australis.lab.skywatch.run.RunListener;
+import org.australis.lab.skywatch.run.RunOptions;
+import org.australis.lab.skywatch.run.RunRecord;
+
+/**
+ * Starts a local cluster, runs one scenario against it, stops it and verifies the record.
+ *
+ * @param outputDirectory an empty directory for the cluster, the timeline and the diagnostics
+ * @param keepData whether the nodes' data directories are kept. Their logs always are.
+ * @param unmeasuredDuration the first part of the load, whose latencies and violations do not count
+ */
+public record SkyWatchBenchmark(
+        RunOptions options, Path outputDirectory, boolean keepData, Duration unmeasuredDuration) {
+    public BenchmarkReport runBenchmark(RunListener listener) throws IOException, SQLException {
+        Path clusterDirectory = outputDirectory.resolve("cluster");
+        if (Files.exists(clusterDirectory)) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    clusterDirectory + " exists; delete it or use another output directory");
+        }
+        listener.onPhase(RunListener.Phase.STARTING_CLUSTER);
+        LocalCluster cluster = LocalCluster.start(clusterDirectory, options.cluster());
+        Thread shutdownHook = new Thread(() -> stopCluster(cluster), "stop-benchmark");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        RunRecord run;
+        try {
+            run = new BenchmarkRun(cluster, options, listener, outputDirectory).executeRun();
+        } finally {
+            stopCluster(cluster);
+            Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        }
+        listener.onPhase(RunListener.Phase.VERIFYING);
+        return new RunVerifier(run, unmeasuredDuration, outputDirectory, listener::onProgress).verifyRun();
+    }
+
+    private synchronized void stopCluster(LocalCluster cluster) {
+        cluster.close();
+        if (!keepData) {
+            cluster.listNodeNames().forEach(cluster::eraseNode);
+        }
+    }
+}

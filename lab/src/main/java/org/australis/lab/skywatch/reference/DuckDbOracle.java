@@ -1,0 +1,158 @@
+package org.australis.lab.skywatch.reference;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.batch.RowOrder;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.lab.skywatch.workload.QueryFamily;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.australis.lab.skywatch.workload.SkyWatchWorkload;
+import org.duckdb.DuckDBConnection;
+
+/**
+ * Evaluates the unchanged views of {@code oracle.sql} in DuckDB. It is thread-safe.
+ *
+ * <p>DuckDB's joins take time quadratic in the length of the run, so the three families that only join within a
+ * fraction of a second are evaluated in slices of {@code due_ts}, each over the input of that slice and a margin.
+ */
+public final class DuckDbOracle implements AutoCloseable {
+    private static final String DETECTION_LOG_TABLE = "detection_log";
+    private static final long SLICE_DURATION = 5 * Timestamps.SECOND;
+    /** The inputs of a row of a sliced family are at most 500 ms from its {@code due_ts}. */
+    private static final long SLICE_MARGIN = 600 * Timestamps.MILLISECOND;
+
+    private static final String DEFINITIONS = """
+            CREATE VIEW detections AS SELECT * FROM detection_log
+            WHERE ts >= make_timestamp(getvariable('input_from')) AND ts < make_timestamp(getvariable('input_to'));
+            CREATE MACRO angular_separation(ra1, decl1, ra2, decl2) AS degrees(2 * asin(least(1, sqrt(
+              pow(sin(radians(decl2 - decl1) / 2), 2)
+              + cos(radians(decl1)) * cos(radians(decl2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))));
+            """;
+
+    private final SkyWatchInput input;
+    private final DuckDBConnection database;
+
+    /** Loads the input. DuckDB writes to {@code spillDirectory} if the input does not fit in memory. */
+    public DuckDbOracle(SkyWatchInput input, Path spillDirectory) throws SQLException {
+        this.input = input;
+        Properties settings = new Properties();
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        settings.setProperty("preserve_insertion_order", "false");
+        settings.setProperty("temp_directory", spillDirectory.toString());
+        database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", settings);
+        try (Statement statement = database.createStatement()) {
+            DuckDbLoader.loadInput(database, DETECTION_LOG_TABLE, input);
+            restrictInput(statement, input.getStartTime(), input.getEndTime());
+            statement.execute(DEFINITIONS);
+            statement.execute(SkyWatchWorkload.readOracleSql());
+        } catch (SQLException | RuntimeException exception) {
+            database.close();
+            throw exception;
+        }
+    }
+
+    /** Returns the query's rows with the column types of {@code schema}. Their result times are their due times. */
+    public QueryResult evaluateQuery(SkyWatchQuery query, Schema schema) {
+        try (Connection connection = database.duplicate();
+                Statement statement = connection.createStatement()) {
+            checkColumnNames(statement, query, schema);
+            BatchBuilder builder = new BatchBuilder(schema, 0);
+            for (Span slice : listSlices(query.family())) {
+                restrictInput(statement, slice.from() - SLICE_MARGIN, slice.to() + SLICE_MARGIN);
+                try (ResultSet rows = statement.executeQuery(formatSelect(query, schema, slice))) {
+                    appendRows(builder, schema, rows);
+                }
+            }
+            return new QueryResult(schema, RowOrder.sort(builder.build()));
+        } catch (SQLException exception) {
+            throw new IllegalStateException("DuckDB cannot evaluate " + query.name() + ": " + exception, exception);
+        }
+    }
+
+    private void checkColumnNames(Statement statement, SkyWatchQuery query, Schema schema) throws SQLException {
+        restrictInput(statement, 0, 0);
+        List<String> oracleNames = new ArrayList<>();
+        try (ResultSet columns = statement.executeQuery("DESCRIBE " + query.name())) {
+            while (columns.next()) {
+                oracleNames.add(columns.getString(1));
+            }
+        }
+        List<String> names = schema.fields().stream().map(Field::name).toList();
+        if (!names.equals(oracleNames)) {
+            throw new IllegalStateException(query.name() + " has the columns " + names + ", expected " + oracleNames);
+        }
+    }
+
+    /** Returns spans of {@code due_ts} that together cover all valid times. */
+    private List<Span> listSlices(QueryFamily family) {
+        boolean isSliced = family == QueryFamily.PAIR_COINCIDENCE
+                || family == QueryFamily.CONE_COINCIDENCE
+                || family == QueryFamily.RFI_VETO;
+        List<Span> slices = new ArrayList<>();
+        long from = Timestamps.MIN_ROW_TIME;
+        for (long to = input.getStartTime() + SLICE_DURATION;
+                isSliced && to < input.getEndTime();
+                to += SLICE_DURATION) {
+            slices.add(new Span(from, to));
+            from = to;
+        }
+        slices.add(new Span(from, Timestamps.MAX_ROW_TIME));
+        return slices;
+    }
+
+    /** Variables belong to a connection, so each evaluation has its own view of {@code detections}. */
+    private static void restrictInput(Statement statement, long from, long to) throws SQLException {
+        statement.execute("SET VARIABLE input_from = " + from / Timestamps.MICROSECOND + "::BIGINT");
+        statement.execute("SET VARIABLE input_to = " + to / Timestamps.MICROSECOND + "::BIGINT");
+    }
+
+    private static String formatSelect(SkyWatchQuery query, Schema schema, Span slice) {
+        String columns = schema.fields().stream()
+                .map(field -> field.type().kind() == DataType.Kind.TIMESTAMP
+                        ? "epoch_us(" + field.name() + ") * 1000"
+                        : field.name())
+                .collect(Collectors.joining(", "));
+        return "SELECT " + columns + " FROM " + query.name() + " WHERE epoch_us(due_ts) >= "
+                + slice.from() / Timestamps.MICROSECOND + " AND epoch_us(due_ts) < "
+                + slice.to() / Timestamps.MICROSECOND;
+    }
+
+    private static void appendRows(BatchBuilder builder, Schema schema, ResultSet rows) throws SQLException {
+        int dueColumn = schema.indexOf(QueryFamily.DUE_COLUMN);
+        while (rows.next()) {
+            for (int column = 0; column < schema.size(); column++) {
+                ColumnBuilder values = builder.getColumn(column);
+                if (!(rows.getObject(column + 1) instanceof Number value)) {
+                    values.appendNull();
+                    continue;
+                }
+                switch (schema.getType(column).physicalType()) {
+                    case INT -> values.appendInt(Math.toIntExact(value.longValue()));
+                    case LONG -> values.appendLong(value.longValue());
+                    default -> values.appendDouble(value.doubleValue());
+                }
+            }
+            builder.endRow(rows.getLong(dueColumn + 1));
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        database.close();
+    }
+}

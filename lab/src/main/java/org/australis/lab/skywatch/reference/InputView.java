@@ -1,0 +1,13 @@
+package org.australis.lab.skywatch.reference;
+
+import java.util.List;
+
+/** A subset of the input: everything but what the streams of {@code regionIndexes} have in {@code [from, to)}. */
+public record InputView(List<Integer> regionIndexes, long from, long to) {
+    public static final InputView COMPLETE = new InputView(List.of(), 0, 0);
+
+    /** Returns whether the view has a region's tick. A tick belongs to the span that contains its start. */
+    boolean containsTick(int regionIndex, long tickStart) {
+        return tickStart < from || tickStart >= to || !regionIndexes.contains(regionIndex);
+    }
+}

@@ -1,0 +1,188 @@
+package org.australis.lab.skywatch.run;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+import org.australis.client.AustralisClient;
+import org.australis.client.Source;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
+import org.australis.lab.skywatch.workload.SkyWatchWorkload;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.TableDescription;
+import org.australis.runtime.ClusterDirectory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open-loop sources: one per site and one for the notices, with one thread and one client per region. Each sends
+ * one segment per tick when the clock reaches the tick's end, whether or not earlier ones are acknowledged.
+ */
+final class LoadGenerator implements AutoCloseable {
+    /** Empty ticks before tick 0, during which the sources connect. */
+    static final int LEAD_IN_TICKS = 3 * SkyWatchTraffic.TICKS_PER_SECOND;
+
+    /** The SOCKS5 user name by which the WAN emulator recognizes sources. */
+    private static final String CLIENT_NAME = "source";
+
+    private final WallClock clock;
+    private final List<AustralisClient> clients = new ArrayList<>();
+    private final List<List<SiteSource>> sourcesByRegion = new ArrayList<>();
+    private final Histogram latenessMicros = new ConcurrentHistogram(2);
+    private final List<AcknowledgementLog> acknowledgementLogs = new ArrayList<>();
+    private final AtomicLong unacknowledgedCount = new AtomicLong();
+    private final LongAdder tupleCount = new LongAdder();
+    private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
+    private final List<Thread> threads = new ArrayList<>();
+    private long endTick = Long.MAX_VALUE;
+    private long claimedTickCount;
+    private volatile boolean closed;
+
+    /** {@code site} is -1 for the notices. */
+    private record SiteSource(Source source, int site, List<String> streams, long start) {
+        Batch generateRows(SkyWatchTraffic traffic, long tick) {
+            if (tick < 0) {
+                return Batch.EMPTY;
+            }
+            return site < 0 ? traffic.generateNotices(tick) : traffic.generateDetections(site, tick);
+        }
+    }
+
+    LoadGenerator(WallClock clock) {
+        this.clock = clock;
+    }
+
+    /** Opens the sources of the next region. The streams must exist. */
+    void connectRegion(ClusterDirectory directory, Map<String, TableDescription> tables) {
+        int regionIndex = clients.size();
+        AustralisClient client =
+                AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex), CLIENT_NAME);
+        clients.add(client);
+        List<SiteSource> sources = new ArrayList<>();
+        for (int site : SkyWatchWorkload.listSites(regionIndex)) {
+            TableDescription table = Objects.requireNonNull(tables.get(SkyWatchWorkload.DETECTIONS_TABLE));
+            sources.add(openSource(client, table, site, SkyWatchWorkload.listStreamNames(site)));
+        }
+        if (regionIndex == SkyWatchWorkload.NOTICE_REGION_INDEX) {
+            TableDescription table = Objects.requireNonNull(tables.get(SkyWatchWorkload.NOTICES_TABLE));
+            sources.add(openSource(client, table, -1, List.of(SkyWatchWorkload.NOTICE_STREAM)));
+        }
+        sourcesByRegion.add(sources);
+    }
+
+    private static SiteSource openSource(
+            AustralisClient client, TableDescription table, int site, List<String> streams) {
+        long start = table.streams().stream()
+                .filter(stream -> streams.contains(stream.name()))
+                .mapToLong(AdminMethods.StreamDescription::start)
+                .max()
+                .orElseThrow();
+        return new SiteSource(client.openSource(table.definition().name(), Long.MAX_VALUE), site, streams, start);
+    }
+
+    void startSending(SkyWatchTraffic traffic) {
+        for (List<SiteSource> sources : sourcesByRegion) {
+            AcknowledgementLog log = new AcknowledgementLog();
+            acknowledgementLogs.add(log);
+            threads.add(Thread.ofPlatform()
+                    .name("load-" + LocalClusterOptions.formatRegionName(threads.size()))
+                    .daemon()
+                    .uncaughtExceptionHandler((_, error) -> recordFailure(error))
+                    .start(() -> sendTicks(traffic, sources, log)));
+        }
+    }
+
+    private void sendTicks(SkyWatchTraffic traffic, List<SiteSource> sources, AcknowledgementLog log) {
+        long tick = -LEAD_IN_TICKS;
+        for (; !closed && claimTick(tick); tick++) {
+            long to = traffic.getTickStart(tick + 1);
+            // Generating in the middle of the tick keeps it away from the moment at which the cluster is busiest.
+            clock.sleepUntil(to - SkyWatchTraffic.TICK_DURATION / 2);
+            Batch[] batches = new Batch[sources.size()];
+            for (int index = 0; index < batches.length; index++) {
+                batches[index] = sources.get(index).generateRows(traffic, tick);
+            }
+            clock.sleepUntil(to);
+            for (int index = 0; index < batches.length; index++) {
+                SiteSource source = sources.get(index);
+                long from = tick == -LEAD_IN_TICKS ? source.start() : traffic.getTickStart(tick);
+                sendSegment(source, from, to, batches[index], log);
+            }
+            if (tick >= 0) {
+                latenessMicros.recordValue((clock.getTime() - to) / Timestamps.MICROSECOND);
+            }
+        }
+        for (int index = 0; index < sources.size() && !closed; index++) {
+            sendSegment(sources.get(index), traffic.getTickStart(tick), Timestamps.END, Batch.EMPTY, log);
+        }
+    }
+
+    private void sendSegment(SiteSource source, long from, long to, Batch rows, AcknowledgementLog log) {
+        unacknowledgedCount.incrementAndGet();
+        tupleCount.add(rows.rowCount());
+        var _ = source.source().send(source.streams(), from, to, rows).whenComplete((_, error) -> {
+            if (error != null) {
+                recordFailure(error);
+                return;
+            }
+            if (to != Timestamps.END) {
+                log.addAcknowledgement(to, clock.getTime());
+            }
+            unacknowledgedCount.decrementAndGet();
+        });
+    }
+
+    private void recordFailure(Throwable error) {
+        failure.compareAndSet(null, "a source failed: " + error);
+    }
+
+    private synchronized boolean claimTick(long tick) {
+        claimedTickCount = Math.max(claimedTickCount, Math.min(tick + 1, endTick));
+        return tick < endTick;
+    }
+
+    /** Makes every source close its streams after the same tick, and returns the number of ticks. */
+    synchronized long finishSending() {
+        endTick = claimedTickCount;
+        return endTick;
+    }
+
+    boolean isFullyAcknowledged() {
+        return threads.stream().noneMatch(Thread::isAlive) && unacknowledgedCount.get() == 0;
+    }
+
+    long countUnacknowledgedSegments() {
+        return unacknowledgedCount.get();
+    }
+
+    Optional<String> findFailure() {
+        return Optional.ofNullable(failure.get());
+    }
+
+    /** Summarizes the run. Acknowledgements count as healthy if their segment was due in {@code healthySpan}. */
+    LoadFigures collectFigures(Span healthySpan) {
+        Histogram healthyMicros = new Histogram(2);
+        Histogram allMicros = new Histogram(2);
+        for (AcknowledgementLog log : acknowledgementLogs) {
+            log.recordLatencies(healthySpan, healthyMicros);
+            log.recordLatencies(new Span(Timestamps.BEGINNING, Timestamps.END), allMicros);
+        }
+        return new LoadFigures(
+                tupleCount.sum(), unacknowledgedCount.get(), latenessMicros.copy(), healthyMicros, allMicros);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        clients.forEach(AustralisClient::close);
+    }
+}

@@ -1,0 +1,21 @@
+package org.australis.lab.skywatch.run;
+
+import java.util.function.ToLongFunction;
+
+/**
+ * Cumulative counters at one wall-clock time. The harness is the process of the sources and subscribers.
+ *
+ * @param harnessPauseMillis the time that garbage collection has stopped the harness
+ */
+public record ResourceSample(
+        long time,
+        long nodeCpuNanos,
+        long emulatorCpuNanos,
+        long harnessCpuNanos,
+        long harnessPauseMillis,
+        long wanByteCount) {
+    /** Returns the growth of a counter per nanosecond since {@code earlier}. For CPU time that is a number of cores. */
+    public double computeRate(ResourceSample earlier, ToLongFunction<ResourceSample> counter) {
+        return (double) (counter.applyAsLong(this) - counter.applyAsLong(earlier)) / (time - earlier.time);
+    }
+}

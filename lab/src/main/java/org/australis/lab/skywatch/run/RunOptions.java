@@ -1,0 +1,49 @@
+package org.australis.lab.skywatch.run;
+
+import java.time.Duration;
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters of a run.
+ *
+ * @param rate detections per second of all sites together
+ * @param warmup the load before the fault
+ * @param restartNodes the nodes of {@link Scenario#RESTARTS}, or none for one node of each role
+ * @param recoveryTimeout how long the load continues after the fault while a query is not stable and current
+ * @param retention the retention of the tables, or null for the default
+ */
+public record RunOptions(
+        Scenario scenario,
+        long seed,
+        int rate,
+        LocalClusterOptions cluster,
+        List<SkyWatchQuery> queries,
+        Duration warmup,
+        Duration faultDuration,
+        List<String> restartNodes,
+        Duration recoveryTimeout,
+        @Nullable Duration retention) {
+    private static final int MAX_RATE = 20_000_000;
+
+    public RunOptions {
+        if (rate < 1 || rate > MAX_RATE) {
+            throw AustralisException.invalid("the rate " + rate + " is not between 1 and " + MAX_RATE + " tuples/s");
+        }
+        if (scenario.splitsRegions() && cluster.regionCount() < 2) {
+            throw AustralisException.invalid("scenario " + scenario.formatName() + " needs at least 2 regions");
+        }
+        if (!restartNodes.isEmpty() && scenario != Scenario.RESTARTS) {
+            throw AustralisException.invalid("nodes to restart were named, but the scenario is " + scenario.formatName()
+                    + " instead of " + Scenario.RESTARTS.formatName());
+        }
+    }
+
+    SkyWatchTraffic createTraffic(long startTime) {
+        return new SkyWatchTraffic(seed, rate, cluster.regionCount() * SkyWatchTraffic.SITES_PER_REGION, startTime);
+    }
+}

@@ -1,0 +1,89 @@
+package org.australis.lab.skywatch.run;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
+import org.australis.lab.skywatch.workload.SkyWatchWorkload;
+
+/** The fault that follows the warm-up. */
+public enum Scenario {
+    /** No fault. */
+    HEALTHY(60),
+    /** 1% loss on every link. */
+    LOSSY(60),
+    /** Every 10 s a random node is killed or paused. Some return with an empty disk. */
+    CRASHES(120),
+    /** Named nodes, or one node of each role, are killed and restarted in turn. It lasts until the last is back. */
+    RESTARTS(0),
+    /** One region is cut off. */
+    REGION_SPLIT(600),
+    /** The first half of the regions is cut off from the second. */
+    HALF_SPLIT(600),
+    /** Every region is cut off from every other. */
+    STORM(600),
+    /** Every source is cut off from every node. */
+    UPLINK(600);
+
+    private static final int SPLIT_REGION_INDEX = 4;
+
+    private final int defaultFaultSeconds;
+
+    Scenario(int defaultFaultSeconds) {
+        this.defaultFaultSeconds = defaultFaultSeconds;
+    }
+
+    /** Parses a name such as {@code region-split}. */
+    public static Scenario parseName(String name) {
+        return Arrays.stream(values())
+                .filter(scenario -> scenario.formatName().equalsIgnoreCase(name.replace('_', '-')))
+                .findFirst()
+                .orElseThrow(() -> AustralisException.invalid("there is no scenario '" + name + "'; expected one of "
+                        + Arrays.stream(values()).map(Scenario::formatName).collect(Collectors.joining(", "))));
+    }
+
+    public String formatName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public Duration getDefaultFaultDuration() {
+        return Duration.ofSeconds(defaultFaultSeconds);
+    }
+
+    /** Returns the promised time from healing until every query is stable and current, at full bandwidth. */
+    public Duration getCorrectionBound() {
+        return Duration.ofSeconds(this == REGION_SPLIT ? 15 : 30);
+    }
+
+    /** Returns the region that {@code region-split} cuts off: r05, or the last if r05 is absent or has subscribers. */
+    public static int selectSplitRegion(int regionCount) {
+        boolean hasSubscribers =
+                SkyWatchWorkload.listMainSubscriberRegions(regionCount).contains(SPLIT_REGION_INDEX);
+        return regionCount > SPLIT_REGION_INDEX && !hasSubscribers ? SPLIT_REGION_INDEX : regionCount - 1;
+    }
+
+    /** Returns the groups of regions that the scenario separates, or none. */
+    List<List<Integer>> listComponents(int regionCount) {
+        List<Integer> regions = IntStream.range(0, regionCount).boxed().toList();
+        Function<Integer, Integer> componentOfRegion = switch (this) {
+            case REGION_SPLIT -> region -> region == selectSplitRegion(regionCount) ? 0 : 1;
+            case HALF_SPLIT -> region -> region < regionCount / 2 ? 0 : 1;
+            case STORM -> region -> region;
+            default -> _ -> 0;
+        };
+        Collection<List<Integer>> components = regions.stream()
+                .collect(Collectors.groupingBy(componentOfRegion, TreeMap::new, Collectors.toList()))
+                .values();
+        return components.size() > 1 ? List.copyOf(components) : List.of();
+    }
+
+    boolean splitsRegions() {
+        return this == REGION_SPLIT || this == HALF_SPLIT || this == STORM;
+    }
+}

@@ -1,0 +1,18 @@
+package org.australis.lab.skywatch.workload;
+
+import java.util.List;
+
+/**
+ * One benchmark query.
+ *
+ * @param sql the statements that create the query and its views
+ * @param scattered whether consecutive stages are in different regions
+ * @param regionIndexes the existing regions whose streams the query reads, in ascending order
+ */
+public record SkyWatchQuery(
+        String name,
+        QueryFamily family,
+        String sql,
+        long maxDelayNanos,
+        boolean scattered,
+        List<Integer> regionIndexes) {}
