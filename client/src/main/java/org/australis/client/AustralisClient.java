@@ -1,70 +1,143 @@
 package org.australis.client;
 
-import java.util.List;
-import org.australis.client.subscriber.QueryListener;
+import org.australis.client.admin.AdminClient;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.config.ClusterConfig;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.Endpoints;
+import org.australis.core.io.Environment;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.australis.runtime.ProcessEnvironment;
+import org.australis.client.subscriber.QueryListener;
+import org.australis.client.source.SourceSender;
+import org.australis.core.schema.TableDefinition;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
-import org.australis.protocol.admin.ClusterStatus;
-import org.australis.runtime.ClusterDirectory;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. */
+/**
+ * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until
+ * they have a result and throw {@link AustralisException}, so a listener must not call those that wait for the cluster.
+ */
 public final class AustralisClient implements AutoCloseable {
-    private AustralisClient() {}
+    private static final long DEFAULT_MAX_UNACKNOWLEDGED_BYTES = 64L << 20;
 
+    private final ClientLoop loop;
+    private final Endpoint endpoint;
+    private final AdminClient admin;
+    private final boolean ownsProcess;
+    /** The close method of each open source and subscription. */
+    private final Map<Object, Runnable> openResources = new ConcurrentHashMap<>();
+
+    private AustralisClient(ClientLoop loop, Endpoint endpoint, boolean ownsProcess) {
+        this.loop = loop;
+        this.endpoint = endpoint;
+        this.ownsProcess = ownsProcess;
+        admin = loop.await(loop.process().compute(() -> new AdminClient(endpoint)));
+    }
+
+    /** Creates a client in {@code region}. Connections open on first use. */
     public static AustralisClient connect(ClusterDirectory directory, String region) {
         return connect(directory, region, "client");
     }
 
-    /** {@code clientName} is the SOCKS5 user name under WAN emulation. */
+    /** {@code clientName} appears in the nodes' logs, and is the SOCKS5 user name under WAN emulation. */
     public static AustralisClient connect(ClusterDirectory directory, String region, String clientName) {
-        throw new UnsupportedOperationException();
+        ClusterConfig config = directory.readConfig();
+        String token = directory.readToken();
+        ProcessEnvironment process = ProcessEnvironment.startClient(config, clientName, region);
+        ClientLoop loop = new ClientLoop(process);
+        Endpoint endpoint = loop.await(process.compute(() -> {
+            Environment environment = process.getEnvironment();
+            String name =
+                    clientName + "-" + HexFormat.of().toHexDigits(environment.random().nextLong());
+            return Endpoints.create(name, region, config, environment, token, false);
+        }));
+        return new AustralisClient(loop, endpoint, true);
     }
 
+    /** Creates a client on a node's own endpoint. Closing it leaves the node's loop running. */
+    public static AustralisClient attach(ProcessEnvironment process, Endpoint endpoint) {
+        return new AustralisClient(new ClientLoop(process), endpoint, false);
+    }
+
+    /** Runs statements in order, up to the first error. After UNAVAILABLE, any prefix may have taken effect. */
     public List<StatementResult> executeSql(String sql) {
-        throw new UnsupportedOperationException();
+        return loop.call(() -> admin.executeSql(sql)).results();
     }
 
     public ClusterStatus getStatus() {
         return getStatus("");
     }
 
+    /** Returns the status of one query, or of the whole cluster if {@code query} is empty. */
     public ClusterStatus getStatus(String query) {
-        throw new UnsupportedOperationException();
+        return loop.call(() -> admin.getStatus(query));
     }
 
     public TableDescription describeTable(String table) {
-        throw new UnsupportedOperationException();
+        return loop.call(() -> admin.describeTable(table));
     }
 
     public QueryDescription describeQuery(String query) {
-        throw new UnsupportedOperationException();
+        return loop.call(() -> admin.describeQuery(query));
     }
 
+    /** Loads the whole content of a reference table. {@link RowBuffer} builds the rows from Java values. */
     public void loadReferenceTable(String table, Batch rows) {
-        throw new UnsupportedOperationException();
+        loop.call(() -> admin.loadReferenceTable(table, rows));
     }
 
+    /** Opens a source whose {@code send} blocks while 64 MiB are unacknowledged. */
     public Source openSource(String table) {
-        return openSource(table, 64L << 20);
+        return openSource(table, DEFAULT_MAX_UNACKNOWLEDGED_BYTES);
     }
 
-    /** {@code Source.send} blocks while more than {@code maxUnacknowledgedBytes} are unacknowledged. */
+    /** Opens a source whose {@code send} blocks while {@code maxUnacknowledgedBytes} are unacknowledged. */
     public Source openSource(String table, long maxUnacknowledgedBytes) {
-        throw new UnsupportedOperationException();
+        TableDefinition definition = describeTable(table).definition();
+        if (definition.reference()) {
+            throw AustralisException.invalid(
+                    "'" + definition.name() + "' is a reference table; it is loaded once and has no streams");
+        }
+        SourceSender sender = loop.await(loop.process().compute(() -> new SourceSender(endpoint, definition.name())));
+        Source source = new Source(loop, sender, definition, maxUnacknowledgedBytes, openResources::remove);
+        openResources.put(source, source::close);
+        return source;
     }
 
-    /** Calls {@code listener} on the client's event loop. {@code from} may be {@code Timestamps.BEGINNING}. */
+    /**
+     * Subscribes with a listener that runs on the client's event loop and must not block. Does not block itself.
+     *
+     * @param from the {@code to} of the last stable event received, or {@code Timestamps.BEGINNING}
+     */
     public Subscription subscribe(String query, long from, QueryListener listener) {
-        throw new UnsupportedOperationException();
+        Subscription subscription = new Subscription(loop.process(), openResources::remove);
+        openResources.put(subscription, subscription::close);
+        subscription.start(endpoint, query, from, listener);
+        return subscription;
     }
 
-    /** Returns a blocking iterator of events. */
+    /** Subscribes with a blocking iterator. The subscription pauses while the caller does not read. */
     public Subscriber subscribe(String query, long from) {
-        throw new UnsupportedOperationException();
+        Subscriber subscriber = new Subscriber(loop, openResources::remove);
+        openResources.put(subscriber, subscriber::close);
+        subscriber.start(endpoint, query, from);
+        return subscriber;
     }
 
+    /** Closes all sources and subscriptions. Unacknowledged segments are abandoned: call {@link Source#flush} first. */
     @Override
-    public void close() {}
+    public void close() {
+        openResources.values().forEach(Runnable::run);
+        if (ownsProcess) {
+            loop.process().close();
+        }
+    }
 }

@@ -1,27 +1,149 @@
 package org.australis.client;
 
+import java.util.ArrayDeque;
+import org.australis.core.AustralisException;
+import java.util.function.Consumer;
+import org.australis.protocol.Endpoint;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 import org.australis.client.subscriber.QueryEvent;
-import org.australis.protocol.admin.AdminMethods;
+import org.australis.client.subscriber.QueryListener;
+import org.australis.core.time.Timestamps;
+import java.util.NoSuchElementException;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
 
-/** A blocking iterator of a query's events. */
+/**
+ * A blocking iterator of a query's events. It ends after the stable event that ends the query, or when it is closed. A
+ * subscription that fails throws {@link AustralisException} after the events before the failure. Any thread may close it.
+ */
 public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
-    Subscriber() {}
+    /** The subscription pauses above this size of unread events, and resumes below half of it. */
+    private static final long MAX_QUEUED_BYTES = 1 << 20;
 
-    public AdminMethods.QueryDescription getQuery() {
-        throw new UnsupportedOperationException();
+    private static final long EVENT_OVERHEAD_BYTES = 1024;
+
+    private final ClientLoop loop;
+    private final Subscription subscription;
+    private final Object monitor = new Object();
+    private final ArrayDeque<QueryEvent> events = new ArrayDeque<>();
+    private long queuedBytes;
+    private @Nullable QueryDescription query;
+    private @Nullable AustralisException failure;
+    private boolean paused;
+    private boolean ended;
+
+    Subscriber(ClientLoop loop, Consumer<Object> closeListener) {
+        this.loop = loop;
+        subscription = new Subscription(loop.process(), _ -> closeListener.accept(this));
+    }
+
+    /** Waits until a node has described the query. It does not wait once an event with a span has been returned. */
+    public QueryDescription getQuery() {
+        synchronized (monitor) {
+            loop.waitUntil(monitor, () -> query != null || ended);
+            if (query != null) {
+                return query;
+            }
+            throw failure != null
+                    ? ClientLoop.copyError(failure)
+                    : new AustralisException(AustralisException.Code.UNAVAILABLE, "the subscriber is closed");
+        }
+    }
+
+    /** Returns whether {@link #next} would return an event without waiting. */
+    public boolean hasQueuedEvent() {
+        synchronized (monitor) {
+            return !events.isEmpty();
+        }
     }
 
     @Override
     public boolean hasNext() {
-        throw new UnsupportedOperationException();
+        synchronized (monitor) {
+            loop.waitUntil(monitor, () -> !events.isEmpty() || ended);
+            if (events.isEmpty() && failure != null) {
+                throw ClientLoop.copyError(failure);
+            }
+            return !events.isEmpty();
+        }
     }
 
     @Override
     public QueryEvent next() {
-        throw new UnsupportedOperationException();
+        synchronized (monitor) {
+            if (!hasNext()) {
+                throw new NoSuchElementException("the subscription has ended");
+            }
+            QueryEvent event = events.remove();
+            queuedBytes -= estimateBytes(event);
+            if (paused && queuedBytes < MAX_QUEUED_BYTES / 2) {
+                paused = false;
+                subscription.resume();
+            }
+            return event;
+        }
     }
 
+    /** Ends the subscription. The events that are already queued can still be read. */
     @Override
-    public void close() {}
+    public void close() {
+        synchronized (monitor) {
+            ended = true;
+            monitor.notifyAll();
+        }
+        subscription.close();
+    }
+
+    void start(Endpoint endpoint, String queryName, long from) {
+        subscription.start(endpoint, queryName, from, new QueueingListener());
+    }
+
+    private static long estimateBytes(QueryEvent event) {
+        return EVENT_OVERHEAD_BYTES
+                + switch (event) {
+                    case QueryEvent.Stable stable -> stable.rows().estimateBytes();
+                    case QueryEvent.Tentative tentative -> tentative.rows().estimateBytes();
+                    case QueryEvent.Undo _, QueryEvent.Status _ -> 0;
+                };
+    }
+
+    private final class QueueingListener implements QueryListener {
+        @Override
+        public void onStart(QueryDescription description) {
+            synchronized (monitor) {
+                query = description;
+                monitor.notifyAll();
+            }
+        }
+
+        @Override
+        public void onEvent(QueryEvent event) {
+            synchronized (monitor) {
+                // Heartbeats continue during a pause, and must not accumulate.
+                if (ended || (event instanceof QueryEvent.Status && event.equals(events.peekLast()))) {
+                    return;
+                }
+                events.add(event);
+                queuedBytes += estimateBytes(event);
+                if (event instanceof QueryEvent.Stable stable && stable.to() == Timestamps.END) {
+                    close();
+                } else if (!paused && queuedBytes > MAX_QUEUED_BYTES) {
+                    paused = true;
+                    // Queued like the reader's resume, so that the two cannot overtake each other.
+                    subscription.pause();
+                }
+                monitor.notifyAll();
+            }
+        }
+
+        @Override
+        public void onFailure(AustralisException error) {
+            synchronized (monitor) {
+                if (!ended) {
+                    failure = error;
+                    close();
+                }
+            }
+        }
+    }
 }

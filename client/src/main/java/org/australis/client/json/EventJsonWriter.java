@@ -1,0 +1,88 @@
+package org.australis.client.json;
+
+import java.util.Arrays;
+import org.australis.core.batch.Batch;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.util.List;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.batch.RowHash;
+import org.australis.core.schema.Schema;
+import java.util.function.Supplier;
+import org.australis.core.value.Values;
+import com.fasterxml.jackson.core.JsonGenerator;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+
+/** Writes the events of one subscription as JSON objects. */
+public final class EventJsonWriter {
+    private final JsonGenerator generator;
+    private final Supplier<QueryDescription> query;
+
+    /** {@code query} is called only for an event with rows, since a status may precede the query's description. */
+    public EventJsonWriter(JsonGenerator generator, Supplier<QueryDescription> query) {
+        this.generator = generator;
+        this.query = query;
+        generator.setRootValueSeparator(null);
+    }
+
+    /** Returns the {@code id} of each row: a hash of its key columns, which is the same before and after a correction. */
+    public static List<String> computeRowIds(QueryDescription query, Batch rows) {
+        return Arrays.stream(RowHash.hashKeys(rows, query.keyColumns()))
+                .mapToObj(HexFormat.of()::toHexDigits)
+                .toList();
+    }
+
+    /** Writes one object, on one line and without a line terminator. */
+    public void writeEvent(QueryEvent event) throws IOException {
+        generator.writeStartObject();
+        switch (event) {
+            case QueryEvent.Stable stable -> {
+                writeSpan("stable", stable.from(), stable.to());
+                writeRows(stable.rows());
+            }
+            case QueryEvent.Tentative tentative -> {
+                writeSpan("tentative", tentative.from(), tentative.to());
+                writeRows(tentative.rows());
+                JsonFields.writeMissing(generator, tentative.missing());
+            }
+            case QueryEvent.Undo undo -> writeSpan("undo", undo.from(), undo.to());
+            case QueryEvent.Status status -> {
+                generator.writeStringField("type", "status");
+                JsonFields.writeEnum(generator, "state", status.state());
+                JsonFields.writeMissing(generator, status.missing());
+            }
+        }
+        generator.writeEndObject();
+    }
+
+    private void writeSpan(String type, long from, long to) throws IOException {
+        generator.writeStringField("type", type);
+        JsonFields.writeTimestamp(generator, "from", from);
+        JsonFields.writeTimestamp(generator, "to", to);
+    }
+
+    private void writeRows(Batch rows) throws IOException {
+        generator.writeArrayFieldStart("rows");
+        if (!rows.isEmpty()) {
+            QueryDescription description = query.get();
+            List<String> ids = computeRowIds(description, rows);
+            for (int row = 0; row < rows.rowCount(); row++) {
+                generator.writeStartObject();
+                generator.writeStringField("id", ids.get(row));
+                JsonFields.writeTimestamp(generator, "time", rows.times()[row]);
+                writeValues(description.schema(), rows, row);
+                generator.writeEndObject();
+            }
+        }
+        generator.writeEndArray();
+    }
+
+    private void writeValues(Schema schema, Batch rows, int row) throws IOException {
+        generator.writeObjectFieldStart("values");
+        for (int column = 0; column < schema.size(); column++) {
+            generator.writeFieldName(schema.getField(column).name());
+            Values.writeJson(generator, rows.getColumn(column), row, schema.getType(column));
+        }
+        generator.writeEndObject();
+    }
+}

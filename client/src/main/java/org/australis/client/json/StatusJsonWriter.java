@@ -1,0 +1,95 @@
+package org.australis.client.json;
+
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.core.value.Durations;
+import org.australis.protocol.feed.FeedState;
+import java.io.IOException;
+import org.australis.core.wire.Json;
+import java.util.List;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.core.time.Timestamps;
+import java.io.UncheckedIOException;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.StringWriter;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.ClusterStatus.QueryStatus;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+
+/** Writes a cluster's status as JSON, with ISO 8601 timestamps. */
+public final class StatusJsonWriter {
+    private final JsonGenerator generator;
+
+    private StatusJsonWriter(JsonGenerator generator) {
+        this.generator = generator;
+    }
+
+    public static String formatStatus(ClusterStatus status) {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
+            new StatusJsonWriter(generator).writeStatus(status);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return text.toString();
+    }
+
+    private void writeStatus(ClusterStatus status) throws IOException {
+        generator.writeStartObject();
+        generator.writeBooleanField("ready", status.ready());
+        generator.writeBooleanField("catalog_available", status.catalogAvailable());
+        generator.writeObjectField("nodes", status.nodes());
+        generator.writeArrayFieldStart("streams");
+        for (StreamStatus stream : status.streams()) {
+            writeStream(stream);
+        }
+        generator.writeEndArray();
+        generator.writeArrayFieldStart("queries");
+        for (QueryStatus query : status.queries()) {
+            writeQuery(query);
+        }
+        generator.writeEndArray();
+        generator.writeEndObject();
+    }
+
+    private void writeStream(StreamStatus stream) throws IOException {
+        generator.writeStartObject();
+        generator.writeStringField("table", stream.table());
+        generator.writeStringField("name", stream.name());
+        JsonFields.writeUnlessEmpty(generator, "site", stream.site());
+        generator.writeStringField("region", stream.region());
+        generator.writeStringField("state", stream.state());
+        JsonFields.writeTimestamp(generator, "committed_frontier", stream.committedFrontier());
+        JsonFields.writeTimestamp(generator, "live_frontier", stream.liveFrontier());
+        generator.writeEndObject();
+    }
+
+    private void writeQuery(QueryStatus query) throws IOException {
+        generator.writeStartObject();
+        generator.writeStringField("name", query.name());
+        generator.writeStringField("max_delay", Durations.formatDuration(query.maxDelayNanos()));
+        writeProgress(query.state(), query.stableFrontier(), query.liveFrontier(), query.missing());
+        generator.writeArrayFieldStart("fragments");
+        for (FragmentStatus fragment : query.fragments()) {
+            generator.writeStartObject();
+            generator.writeNumberField("stage", fragment.stage());
+            generator.writeNumberField("partition", fragment.partition());
+            generator.writeStringField("node", fragment.node());
+            writeProgress(fragment.state(), fragment.stableFrontier(), fragment.liveFrontier(), fragment.missing());
+            generator.writeNumberField("state_bytes", fragment.stateBytes());
+            generator.writeNumberField("error_count", fragment.errorCount());
+            JsonFields.writeUnlessEmpty(generator, "failure", fragment.failure());
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
+        generator.writeEndObject();
+    }
+
+    private void writeProgress(FeedState state, long stableFrontier, long liveFrontier, List<MissingInput> missing)
+            throws IOException {
+        JsonFields.writeEnum(generator, "state", state);
+        generator.writeBooleanField("ended", stableFrontier == Timestamps.END);
+        JsonFields.writeTimestamp(generator, "stable_frontier", stableFrontier);
+        JsonFields.writeTimestamp(generator, "live_frontier", liveFrontier);
+        JsonFields.writeMissing(generator, missing);
+    }
+}
