@@ -1,25 +1,25 @@
 package org.australis.client;
 
-import org.australis.client.admin.AdminClient;
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import org.australis.core.config.ClusterConfig;
-import org.australis.runtime.ClusterDirectory;
-import org.australis.protocol.admin.ClusterStatus;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.Endpoints;
-import org.australis.core.io.Environment;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import org.australis.runtime.ProcessEnvironment;
-import org.australis.client.subscriber.QueryListener;
+import java.util.concurrent.ConcurrentHashMap;
+import org.australis.client.admin.AdminClient;
 import org.australis.client.source.SourceSender;
+import org.australis.client.subscriber.QueryListener;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Environment;
 import org.australis.core.schema.TableDefinition;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.Endpoints;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
-import java.util.concurrent.ConcurrentHashMap;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.runtime.ProcessEnvironment;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until
@@ -55,8 +55,8 @@ public final class AustralisClient implements AutoCloseable {
         ClientLoop loop = new ClientLoop(process);
         Endpoint endpoint = loop.await(process.compute(() -> {
             Environment environment = process.getEnvironment();
-            String name =
-                    clientName + "-" + HexFormat.of().toHexDigits(environment.random().nextLong());
+            String name = clientName + "-"
+                    + HexFormat.of().toHexDigits(environment.random().nextLong());
             return Endpoints.create(name, region, config, environment, token, false);
         }));
         return new AustralisClient(loop, endpoint, true);

@@ -1,13 +1,13 @@
 package org.australis.client;
 
-import org.australis.core.AustralisException;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.admin.Futures;
 import java.util.Objects;
-import org.australis.runtime.ProcessEnvironment;
-import java.util.function.Supplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.australis.core.AustralisException;
+import org.australis.protocol.admin.Futures;
+import org.australis.runtime.ProcessEnvironment;
 
 /** Lets other threads wait for a client's event loop. */
 record ClientLoop(ProcessEnvironment process) {

@@ -1,14 +1,15 @@
 package org.australis.client;
 
+import java.time.Instant;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.DataType;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Builds the rows of a table from Java values or text, as {@link Values#convertObject} accepts them. The stream and
  * site columns may be null in a segment of one stream, which then supplies them. Not thread-safe.
@@ -53,8 +54,8 @@ public final class RowBuffer {
     void appendRowFrom(long boundary, @Nullable Object[] values) {
         int columnCount = table.schema().size();
         if (values.length != columnCount) {
-            throw AustralisException.invalid(
-                    "the row has " + values.length + " values; table '" + table.name() + "' has " + columnCount + " columns");
+            throw AustralisException.invalid("the row has " + values.length + " values; table '" + table.name()
+                    + "' has " + columnCount + " columns");
         }
         @Nullable Object[] converted = new Object[columnCount];
         long time = 0;

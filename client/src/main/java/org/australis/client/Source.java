@@ -1,17 +1,17 @@
 package org.australis.client;
 
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.australis.protocol.admin.Futures;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.australis.client.source.SourceSender;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import java.util.concurrent.CancellationException;
+import org.australis.protocol.admin.Futures;
+import org.jspecify.annotations.Nullable;
 
 /** Sends segments to one table, and resends each until it is acknowledged. Thread-safe. */
 public final class Source implements AutoCloseable {
@@ -71,7 +71,8 @@ public final class Source implements AutoCloseable {
         synchronized (monitor) {
             if (!loop.process().isLoopThread()) {
                 loop.waitUntil(
-                        monitor, () -> closed || unacknowledgedBytes == 0 || unacknowledgedBytes < maxUnacknowledgedBytes);
+                        monitor,
+                        () -> closed || unacknowledgedBytes == 0 || unacknowledgedBytes < maxUnacknowledgedBytes);
             }
             if (closed) {
                 throw new AustralisException(
@@ -82,7 +83,9 @@ public final class Source implements AutoCloseable {
             CompletableFuture<Void> acknowledgement =
                     loop.process().submit(() -> sender.send(streamNames, from, to, rows));
             Futures.addCallbacks(
-                    acknowledgement, _ -> finishSegment(segmentBytes, null), error -> finishSegment(segmentBytes, error));
+                    acknowledgement,
+                    _ -> finishSegment(segmentBytes, null),
+                    error -> finishSegment(segmentBytes, error));
             return acknowledgement;
         }
     }

@@ -1,13 +1,14 @@
 package org.australis.client;
 
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import java.util.concurrent.CompletableFuture;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Writes one stream a row at a time. Rows may come in any order at or after the last boundary, and are sent when a
  * boundary passes them. Not thread-safe.

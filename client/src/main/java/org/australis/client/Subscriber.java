@@ -1,16 +1,16 @@
 package org.australis.client;
 
 import java.util.ArrayDeque;
-import org.australis.core.AustralisException;
-import java.util.function.Consumer;
-import org.australis.protocol.Endpoint;
 import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
+import java.util.NoSuchElementException;
+import java.util.function.Consumer;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import java.util.NoSuchElementException;
+import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking iterator of a query's events. It ends after the stable event that ends the query, or when it is closed. A
@@ -129,7 +129,6 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
                     close();
                 } else if (!paused && queuedBytes > MAX_QUEUED_BYTES) {
                     paused = true;
-                    // Queued like the reader's resume, so that the two cannot overtake each other.
                     subscription.pause();
                 }
                 monitor.notifyAll();

@@ -1,17 +1,20 @@
 package org.australis.client;
 
+import org.australis.client.subscriber.QuerySubscription;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.australis.client.subscriber.QueryListener;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
-import org.jspecify.annotations.Nullable;
 import org.australis.runtime.ProcessEnvironment;
-import org.australis.client.subscriber.QueryListener;
+import org.jspecify.annotations.Nullable;
+
 /** The thread-safe handle of a subscription that has a listener. */
 public final class Subscription implements AutoCloseable {
     private final ProcessEnvironment process;
     private final Consumer<Object> closeListener;
     private volatile boolean closed;
+    private volatile boolean paused;
     // These two belong to the event loop.
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private @Nullable QuerySubscription subscription;
@@ -23,11 +26,11 @@ public final class Subscription implements AutoCloseable {
 
     /** Stops the delivery of events, apart from those in transit. Other subscriptions are not delayed. */
     public void pause() {
-        runOnLoop(QuerySubscription::pause);
+        setPaused(true);
     }
 
     public void resume() {
-        runOnLoop(QuerySubscription::resume);
+        setPaused(false);
     }
 
     @Override
@@ -57,7 +60,24 @@ public final class Subscription implements AutoCloseable {
         });
     }
 
+    /** The loop applies the latest value, so calls from different threads cannot overtake each other. */
+    private void setPaused(boolean isPaused) {
+        paused = isPaused;
+        runOnLoop(current -> {
+            if (paused) {
+                current.pause();
+            } else {
+                current.resume();
+            }
+        });
+    }
+
+    /** Inside a listener the action takes effect at once, before the next event. */
     private void runOnLoop(Consumer<QuerySubscription> action) {
+        if (process.isLoopThread() && subscription != null) {
+            action.accept(subscription);
+            return;
+        }
         process.execute(() -> {
             if (subscription != null) {
                 action.accept(subscription);

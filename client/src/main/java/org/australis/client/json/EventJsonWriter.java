@@ -1,16 +1,16 @@
 package org.australis.client.json;
 
-import java.util.Arrays;
-import org.australis.core.batch.Batch;
-import java.util.HexFormat;
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Supplier;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.schema.Schema;
-import java.util.function.Supplier;
 import org.australis.core.value.Values;
-import com.fasterxml.jackson.core.JsonGenerator;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 
 /** Writes the events of one subscription as JSON objects. */

@@ -1,11 +1,11 @@
 package org.australis.client.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import org.australis.protocol.feed.MissingInput;
 import org.australis.core.time.Timestamps;
-import com.fasterxml.jackson.core.JsonGenerator;
+import org.australis.protocol.feed.MissingInput;
 
 /** Writes the fields that events and status have in common. */
 final class JsonFields {

@@ -1,19 +1,19 @@
 package org.australis.client.json;
 
-import org.australis.protocol.admin.ClusterStatus;
-import org.australis.core.value.Durations;
-import org.australis.protocol.feed.FeedState;
-import java.io.IOException;
-import org.australis.core.wire.Json;
-import java.util.List;
-import org.australis.protocol.feed.MissingInput;
-import org.australis.core.time.Timestamps;
-import java.io.UncheckedIOException;
 import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.core.wire.Json;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
 
 /** Writes a cluster's status as JSON, with ISO 8601 timestamps. */
 public final class StatusJsonWriter {

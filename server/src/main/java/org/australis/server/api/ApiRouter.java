@@ -1,0 +1,100 @@
+package org.australis.server.api;
+
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.australis.client.AustralisClient;
+import org.australis.client.json.StatusJsonWriter;
+import org.australis.core.AustralisException;
+import org.australis.core.value.Values;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.server.http.HttpExchange;
+import org.australis.server.http.HttpResponses;
+
+/** Maps a request's path to its handler, and serves the simple requests itself. */
+public final class ApiRouter implements Consumer<HttpExchange> {
+    private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+    private final AustralisClient client;
+    private final List<Route> routes;
+
+    /** {@code handler} gets the name in the path, or an empty string if the pattern has no group. */
+    private record Route(
+            String method, Pattern path, Set<String> parameters, BiConsumer<HttpExchange, String> handler) {
+        Route(String method, String path, Set<String> parameters, BiConsumer<HttpExchange, String> handler) {
+            this(method, Pattern.compile(path), parameters, handler);
+        }
+    }
+
+    public ApiRouter(AustralisClient client, Supplier<byte[]> metrics) {
+        this.client = client;
+        TableHandler tables = new TableHandler(client);
+        EventStreamHandler events = new EventStreamHandler(client);
+        routes = List.of(
+                new Route("POST", "/v1/sql", Set.of(), (exchange, _) -> executeSql(exchange)),
+                new Route("POST", "/v1/tables/([^/]+)/segments", Set.of(), tables::ingestSegments),
+                new Route("POST", "/v1/tables/([^/]+)/rows", Set.of(), tables::loadReferenceTable),
+                new Route("GET", "/v1/queries/([^/]+)/events", Set.of("from"), events::streamEvents),
+                new Route("GET", "/v1/queries/([^/]+)/status", Set.of(), this::sendStatus),
+                new Route("GET", "/v1/status", Set.of(), this::sendStatus),
+                new Route("GET", "/metrics", Set.of(), (exchange, _) -> exchange.respond(METRICS_TYPE, metrics.get())));
+    }
+
+    @Override
+    public void accept(HttpExchange exchange) {
+        String path = exchange.getRawPath();
+        for (Route route : routes) {
+            Matcher matcher = route.path().matcher(path);
+            if (!matcher.matches()) {
+                continue;
+            }
+            if (!route.method().equals(exchange.getMethod())) {
+                exchange.refuseMethod(route.method());
+                return;
+            }
+            for (String parameter : exchange.getParameters().keySet()) {
+                if (!route.parameters().contains(parameter)) {
+                    throw AustralisException.invalid("unknown query parameter " + Values.quoteText(parameter));
+                }
+            }
+            route.handler().accept(exchange, matcher.groupCount() == 0 ? "" : decodePathSegment(matcher.group(1)));
+            return;
+        }
+        throw new AustralisException(AustralisException.Code.NOT_FOUND, "unknown path " + Values.quoteText(path));
+    }
+
+    private void executeSql(HttpExchange exchange) {
+        String sql;
+        try {
+            sql = StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(exchange.getBody()))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            throw AustralisException.invalid("the SQL text is not valid UTF-8");
+        }
+        exchange.respondWithJson(new AdminMethods.SqlResponse(client.executeSql(sql)));
+    }
+
+    private void sendStatus(HttpExchange exchange, String query) {
+        String status = StatusJsonWriter.formatStatus(client.getStatus(query));
+        exchange.respond(HttpResponses.JSON_TYPE, status.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String decodePathSegment(String segment) {
+        try {
+            return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException _) {
+            throw AustralisException.invalid(
+                    "path segment " + Values.quoteText(segment) + " has a malformed percent escape");
+        }
+    }
+}

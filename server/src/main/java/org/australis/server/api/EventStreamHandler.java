@@ -1,0 +1,87 @@
+package org.australis.server.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.australis.client.AustralisClient;
+import org.australis.client.Subscriber;
+import org.australis.client.json.EventJsonWriter;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.TimestampParser;
+import org.australis.core.wire.Json;
+import org.australis.server.http.HttpExchange;
+import org.australis.server.http.HttpResponses;
+
+/** Streams a query's events as JSON Lines or as server-sent events. A client that stops reading pauses its subscription. */
+final class EventStreamHandler {
+    private static final String SSE_TYPE = "text/event-stream";
+    private static final String JSON_LINES_TYPE = "application/x-ndjson";
+    private static final int CHUNK_BYTES = 16 << 10;
+
+    private final AustralisClient client;
+
+    EventStreamHandler(AustralisClient client) {
+        this.client = client;
+    }
+
+    void streamEvents(HttpExchange exchange, String query) {
+        boolean isSse = exchange.getHeader("Accept").contains(SSE_TYPE);
+        try (Subscriber subscriber = client.subscribe(query, parseFrom(exchange))) {
+            // The first event is awaited before the headers are sent, so that an unknown query gets a 404.
+            if (!subscriber.hasNext()) {
+                throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
+            }
+            OutputStream body = exchange.openResponseStream(isSse ? SSE_TYPE : JSON_LINES_TYPE);
+            try (JsonGenerator generator = Json.MAPPER.createGenerator(new BufferedOutputStream(body, CHUNK_BYTES))) {
+                writeEvents(subscriber, generator, isSse);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static void writeEvents(Subscriber subscriber, JsonGenerator generator, boolean isSse) throws IOException {
+        EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
+        String prefix = isSse ? "data: " : "";
+        String suffix = isSse ? "\n\n" : "\n";
+        try {
+            while (subscriber.hasNext()) {
+                QueryEvent event = subscriber.next();
+                if (isSse && event instanceof QueryEvent.Stable stable) {
+                    generator.writeRaw("id: " + Timestamps.format(stable.to()) + "\n");
+                }
+                generator.writeRaw(prefix);
+                writer.writeEvent(event);
+                generator.writeRaw(suffix);
+                if (!subscriber.hasQueuedEvent()) {
+                    generator.flush();
+                }
+            }
+        } catch (AustralisException error) {
+            generator.writeRaw(prefix + Json.MAPPER.writeValueAsString(HttpResponses.ErrorBody.of(error)) + suffix);
+        }
+    }
+
+    /** A reconnecting SSE client repeats its first URL, so {@code Last-Event-ID} takes precedence. */
+    private static long parseFrom(HttpExchange exchange) {
+        String lastEventId = exchange.getHeader("Last-Event-ID");
+        if (lastEventId.equals(Timestamps.format(Timestamps.END))) {
+            throw AustralisException.invalid("header 'Last-Event-ID': the query's output has ended");
+        }
+        List<String> from = exchange.getParameters().getOrDefault("from", List.of());
+        if (lastEventId.isEmpty() && from.isEmpty()) {
+            return Timestamps.BEGINNING;
+        }
+        try {
+            return TimestampParser.parseTimestamp(lastEventId.isEmpty() ? from.getLast() : lastEventId);
+        } catch (AustralisException error) {
+            String origin = lastEventId.isEmpty() ? "parameter 'from': " : "header 'Last-Event-ID': ";
+            throw AustralisException.invalid(origin + error.getMessage());
+        }
+    }
+}

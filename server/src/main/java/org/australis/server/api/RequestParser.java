@@ -1,0 +1,196 @@
+package org.australis.server.api;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.australis.client.RowBuffer;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.TimestampParser;
+import org.australis.core.value.Values;
+import org.australis.core.wire.Json;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parses JSON request bodies straight into columns. A scalar is converted from its text, so a DECIMAL or BIGINT never
+ * passes through a double. An error names its position as a path, such as {@code segments[0].rows[2]}.
+ */
+final class RequestParser {
+    static final int MAX_SEGMENT_COUNT = 10_000;
+    /** Absent columns cost memory but no bytes of the body, so the values have a limit of their own. */
+    static final int MAX_VALUE_COUNT = 2_000_000;
+
+    private final TableDefinition table;
+    private final JsonParser parser;
+    private final RowBuffer rowBuffer;
+    private long valueCount;
+
+    /** One stream's rows in {@code [from, to)}. */
+    record Segment(String stream, long from, long to, Batch rows) {}
+
+    private interface FieldReader<T> {
+        T read(RequestParser parser) throws IOException;
+    }
+
+    private RequestParser(TableDefinition table, JsonParser parser) {
+        this.table = table;
+        this.parser = parser;
+        rowBuffer = new RowBuffer(table);
+    }
+
+    static List<Segment> parseSegments(TableDefinition table, byte[] body) {
+        return parseBody(table, body, "segments", RequestParser::readSegments);
+    }
+
+    static Batch parseReferenceRows(TableDefinition table, byte[] body) {
+        return parseBody(table, body, "rows", parser -> parser.readRows("rows"));
+    }
+
+    /** Parses an object that has exactly one field. */
+    private static <T> T parseBody(TableDefinition table, byte[] body, String field, FieldReader<T> reader) {
+        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+            String expectation = "the body must be one JSON object with the single field '" + field + "'";
+            if (parser.nextToken() != JsonToken.START_OBJECT || !field.equals(parser.nextFieldName())) {
+                throw AustralisException.invalid(expectation);
+            }
+            parser.nextToken();
+            T result = reader.read(new RequestParser(table, parser));
+            if (parser.nextToken() != JsonToken.END_OBJECT || parser.nextToken() != null) {
+                throw AustralisException.invalid(expectation);
+            }
+            return result;
+        } catch (JsonProcessingException exception) {
+            JsonLocation location = exception.getLocation();
+            String position =
+                    location == null ? "" : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
+            throw AustralisException.invalid("malformed JSON" + position + ": " + exception.getOriginalMessage());
+        } catch (IOException exception) {
+            throw AustralisException.invalid("malformed JSON: " + exception.getMessage());
+        }
+    }
+
+    private List<Segment> readSegments() throws IOException {
+        requireToken(JsonToken.START_ARRAY, "segments", "an array");
+        List<Segment> segments = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            requireWithinLimit(segments.size() + 1, MAX_SEGMENT_COUNT, "segments");
+            segments.add(readSegment("segments[" + segments.size() + "]"));
+        }
+        return segments;
+    }
+
+    private Segment readSegment(String path) throws IOException {
+        requireToken(JsonToken.START_OBJECT, path, "an object");
+        Set<String> fields = new HashSet<>();
+        String stream = null;
+        long from = 0;
+        long to = 0;
+        Batch rows = Batch.EMPTY;
+        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+            if (!fields.add(field)) {
+                throw AustralisException.invalid(path + ": field " + Values.quoteText(field) + " appears twice");
+            }
+            parser.nextToken();
+            switch (field) {
+                case "stream" -> stream = readScalar(path + ".stream: ");
+                case "from" -> from = readBoundary(path + ".from: ", Timestamps.BEGINNING);
+                case "to" -> to = readBoundary(path + ".to: ", Timestamps.END);
+                case "rows" -> rows = readRows(path + ".rows");
+                default -> throw AustralisException.invalid(path + ": unknown field " + Values.quoteText(field));
+            }
+        }
+        // An omitted 'to' must not close the stream, as null does.
+        if (stream == null || !fields.contains("from") || !fields.contains("to")) {
+            throw AustralisException.invalid(path + ": the fields 'stream', 'from' and 'to' are required");
+        }
+        requireRowsInSpan(path, new Span(from, to), rows);
+        return new Segment(stream, from, to, rows);
+    }
+
+    private void requireRowsInSpan(String path, Span span, Batch rows) {
+        if (span.from() >= span.to()) {
+            throw AustralisException.invalid(path + ": the span " + span + " is empty; 'to' must be after 'from'");
+        }
+        for (int row = 0; row < rows.rowCount(); row++) {
+            long time = rows.times()[row];
+            if (time < span.from() || time >= span.to()) {
+                throw AustralisException.invalid(path + ".rows[" + row + "], column '"
+                        + table.schema().getField(table.timeColumn()).name() + "': " + Timestamps.format(time)
+                        + " is outside the segment's span " + span);
+            }
+        }
+    }
+
+    private long readBoundary(String errorPrefix, long valueOfNull) throws IOException {
+        String text = readScalar(errorPrefix);
+        try {
+            return text == null ? valueOfNull : TimestampParser.parseTimestamp(text);
+        } catch (AustralisException error) {
+            throw AustralisException.invalid(errorPrefix + error.getMessage());
+        }
+    }
+
+    private Batch readRows(String path) throws IOException {
+        requireToken(JsonToken.START_ARRAY, path, "an array");
+        for (int row = 0; parser.nextToken() != JsonToken.END_ARRAY; row++) {
+            valueCount += table.schema().size();
+            requireWithinLimit(valueCount, MAX_VALUE_COUNT, "values (rows times columns)");
+            if (parser.currentToken() != JsonToken.START_OBJECT) {
+                throw AustralisException.invalid(path + "[" + row + "]: expected an object");
+            }
+            try {
+                readRow();
+            } catch (AustralisException error) {
+                throw AustralisException.invalid(path + "[" + row + "], " + error.getMessage());
+            }
+        }
+        return rowBuffer.takeRows();
+    }
+
+    private void readRow() throws IOException {
+        @Nullable Object[] values = new Object[table.schema().size()];
+        boolean[] isPresent = new boolean[values.length];
+        for (String column = parser.nextFieldName(); column != null; column = parser.nextFieldName()) {
+            int index = rowBuffer.getColumnIndex(column);
+            if (isPresent[index]) {
+                throw AustralisException.invalid("column '" + column + "': the column appears twice");
+            }
+            isPresent[index] = true;
+            if (!parser.nextToken().isScalarValue()) {
+                throw AustralisException.invalid("column '" + column + "': expected "
+                        + table.schema().getType(index) + ", not an array or object");
+            }
+            values[index] = parser.getValueAsString();
+        }
+        rowBuffer.appendRow(values);
+    }
+
+    private @Nullable String readScalar(String errorPrefix) throws IOException {
+        if (!parser.currentToken().isScalarValue()) {
+            throw AustralisException.invalid(errorPrefix + "expected a string");
+        }
+        return parser.getValueAsString();
+    }
+
+    private void requireToken(JsonToken expected, String path, String description) {
+        if (parser.currentToken() != expected) {
+            throw AustralisException.invalid(path + ": expected " + description);
+        }
+    }
+
+    private static void requireWithinLimit(long count, int limit, String description) {
+        if (count > limit) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED, "the request has over " + limit + " " + description);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package org.australis.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.australis.core.AustralisException;
+import org.australis.core.wire.Json;
+import org.australis.protocol.admin.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request and its response. Writes block while the client does not read, and throw once it has disconnected. */
+public final class HttpExchange {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpExchange.class);
+
+    private final Channel channel;
+    private final HttpRequest request;
+    private final byte[] body;
+    private boolean responseStarted;
+
+    HttpExchange(Channel channel, HttpRequest request, byte[] body) {
+        this.channel = channel;
+        this.request = request;
+        this.body = body;
+    }
+
+    public String getMethod() {
+        return request.method().name();
+    }
+
+    /** Returns the path with its percent escapes. */
+    public String getRawPath() {
+        return new QueryStringDecoder(request.uri()).rawPath();
+    }
+
+    /** Returns the query parameters. A '+' stays itself, as in a time zone offset. */
+    public Map<String, List<String>> getParameters() {
+        try {
+            return QueryStringDecoder.builder()
+                    .htmlQueryDecoding(false)
+                    .build(request.uri())
+                    .parameters();
+        } catch (IllegalArgumentException exception) {
+            throw AustralisException.invalid("malformed query string: " + exception.getMessage());
+        }
+    }
+
+    /** Returns a header, or an empty string. */
+    public String getHeader(String name) {
+        return request.headers().get(name, "");
+    }
+
+    public byte[] getBody() {
+        return body;
+    }
+
+    public void respond(String contentType, byte[] content) {
+        sendResponse(HttpResponses.createResponse(HttpResponseStatus.OK, contentType, content));
+    }
+
+    public void respondWithJson(Object value) {
+        respond(HttpResponses.JSON_TYPE, Json.encode(value));
+    }
+
+    public void refuseMethod(String allowedMethod) {
+        FullHttpResponse response = HttpResponses.createErrorResponse(
+                AustralisException.invalid("the method is " + getMethod() + "; expected " + allowedMethod));
+        response.setStatus(HttpResponseStatus.METHOD_NOT_ALLOWED).headers().set(HttpHeaderNames.ALLOW, allowedMethod);
+        sendResponse(response);
+    }
+
+    /** Starts a response of unknown length. Each write is one chunk, and closing the stream ends the response. */
+    public OutputStream openResponseStream(String contentType) throws IOException {
+        HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store");
+        HttpUtil.setTransferEncodingChunked(response, request.protocolVersion().equals(HttpVersion.HTTP_1_1));
+        HttpUtil.setKeepAlive(response, isKeepAlive());
+        responseStarted = true;
+        write(response);
+        return new ChunkStream();
+    }
+
+    /** Runs the handler, and then reads the connection's next request or closes it. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a close.
+    void serve(Consumer<HttpExchange> handler) {
+        boolean isReusable = false;
+        try {
+            isReusable = runHandler(handler) && isKeepAlive();
+        } catch (UncheckedIOException exception) {
+            LOGGER.debug("the HTTP client has disconnected", exception);
+        } finally {
+            if (isReusable) {
+                channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
+            } else {
+                channel.close();
+            }
+        }
+    }
+
+    /** Returns whether the client has received a complete response. */
+    private boolean runHandler(Consumer<HttpExchange> handler) {
+        try {
+            handler.accept(this);
+            return true;
+        } catch (RuntimeException exception) {
+            if (responseStarted && exception instanceof UncheckedIOException) {
+                throw exception;
+            }
+            if (!(exception instanceof AustralisException)) {
+                LOGGER.error("{} {} failed", getMethod(), getRawPath(), exception);
+            }
+            if (responseStarted) {
+                return false;
+            }
+            sendResponse(HttpResponses.createErrorResponse(Futures.unwrapError(exception)));
+            return true;
+        }
+    }
+
+    private boolean isKeepAlive() {
+        return HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    }
+
+    private void sendResponse(FullHttpResponse response) {
+        HttpUtil.setKeepAlive(response, isKeepAlive());
+        responseStarted = true;
+        try {
+            write(response);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private void write(Object message) throws IOException {
+        if (!channel.isActive()) {
+            throw new IOException("the connection is closed");
+        }
+        ChannelFuture result = channel.writeAndFlush(message).awaitUninterruptibly();
+        if (!result.isSuccess()) {
+            throw new IOException("cannot write the response", result.cause());
+        }
+    }
+
+    private final class ChunkStream extends OutputStream {
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            // The write has finished when this returns, so the array needs no copy.
+            HttpExchange.this.write(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes, offset, length)));
+        }
+
+        @Override
+        public void close() throws IOException {
+            HttpExchange.this.write(LastHttpContent.EMPTY_LAST_CONTENT);
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package org.australis.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.flow.FlowControlHandler;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.australis.runtime.ListenAddresses;
+import org.australis.runtime.NettyTransports;
+
+/** An HTTP/1.1 listener that requires a bearer token and enforces the size limits. */
+public final class HttpServer implements AutoCloseable {
+    public static final int MAX_BODY_BYTES = 8 << 20;
+    /** The bodies of all requests in progress. Beyond it, a request gets 503. */
+    static final int MAX_TOTAL_BODY_BYTES = 4 * MAX_BODY_BYTES;
+
+    static final int MAX_CONNECTION_COUNT = 1000;
+    static final int MAX_REQUEST_LINE_BYTES = 4096;
+    static final int MAX_HEADER_BYTES = 8192;
+    private static final int READ_TIMEOUT_SECONDS = 60;
+
+    private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("http", true), NettyTransports.createIoHandlerFactory());
+    private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
+    private final String token;
+    private final Consumer<HttpExchange> handler;
+    /** Used by the group's one thread only. */
+    private int connectionCount;
+
+    private HttpServer(String token, Consumer<HttpExchange> handler) {
+        this.token = token;
+        this.handler = handler;
+    }
+
+    /** Binds the address. {@code handler} may block; an {@code AustralisException} from it becomes the response. */
+    public static HttpServer start(InetSocketAddress address, String token, Consumer<HttpExchange> handler) {
+        HttpServer server = new HttpServer(token, handler);
+        ChannelFuture binding = new ServerBootstrap()
+                .group(server.group)
+                .channel(NettyTransports.getServerSocketChannelClass())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        server.initializeConnection(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            server.close();
+            throw ListenAddresses.describeBindFailure(address.getHostString(), address.getPort(), binding.cause());
+        }
+        return server;
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void initializeConnection(Channel channel) {
+        connectionCount++;
+        channel.closeFuture().addListener(_ -> connectionCount--);
+        HttpDecoderConfig limits = new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES);
+        channel.pipeline()
+                .addLast(
+                        new IdleStateHandler(READ_TIMEOUT_SECONDS, 0, 0),
+                        new HttpServerCodec(limits),
+                        new FlowControlHandler(),
+                        new RequestReader(token, bodyBudget, () -> connectionCount > MAX_CONNECTION_COUNT, handler));
+    }
+}

@@ -1,0 +1,183 @@
+package org.australis.server.http;
+
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the requests of one connection, one at a time. It checks the token before it buffers any of a body, and reads
+ * nothing while a request is being served.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RequestReader.class);
+    private static final String SCHEME = "Bearer ";
+    /** How long input is discarded after a refusal. Closing at once would reset the connection and lose the response. */
+    private static final long DRAIN_SECONDS = 5;
+
+    private final byte[] token;
+    private final Semaphore bodyBudget;
+    private final BooleanSupplier hasTooManyConnections;
+    private final Consumer<HttpExchange> handler;
+    private @Nullable HttpRequest request;
+    private ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private boolean refused;
+
+    RequestReader(
+            String token, Semaphore bodyBudget, BooleanSupplier hasTooManyConnections, Consumer<HttpExchange> handler) {
+        this.token = token.getBytes(StandardCharsets.UTF_8);
+        this.bodyBudget = bodyBudget;
+        this.hasTooManyConnections = hasTooManyConnections;
+        this.handler = handler;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+        if (refused) {
+            return;
+        }
+        try {
+            requireDecoded(message);
+            if (message instanceof HttpRequest head) {
+                acceptHead(context, head);
+            }
+            if (message instanceof HttpContent content) {
+                appendBody(content);
+            }
+            if (message instanceof LastHttpContent) {
+                dispatchRequest(context.channel());
+            }
+        } catch (AustralisException error) {
+            refuseRequest(context.channel(), error);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        refused = true;
+        discardBody();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        boolean isServing = !context.channel().config().isAutoRead();
+        if (event instanceof IdleStateEvent && !isServing) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+        if (!(error instanceof IOException)) {
+            LOGGER.warn("closing the HTTP connection of {}", context.channel().remoteAddress(), error);
+        }
+        context.close();
+    }
+
+    private static void requireDecoded(HttpObject message) {
+        Throwable cause = message.decoderResult().cause();
+        if (cause instanceof TooLongFrameException) {
+            throw new AustralisException(AustralisException.Code.LIMIT_EXCEEDED, String.valueOf(cause.getMessage()));
+        }
+        if (cause != null) {
+            throw AustralisException.invalid("malformed HTTP request: " + cause.getMessage());
+        }
+    }
+
+    private void acceptHead(ChannelHandlerContext context, HttpRequest head) {
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAUTHORIZED, "the request has no header 'Authorization: Bearer TOKEN'");
+        }
+        if (!MessageDigest.isEqual(header.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8), token)) {
+            throw new AustralisException(AustralisException.Code.UNAUTHORIZED, "the bearer token is invalid");
+        }
+        if (hasTooManyConnections.getAsBoolean()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "the node has over " + HttpServer.MAX_CONNECTION_COUNT + " HTTP connections");
+        }
+        requireBodySize(HttpUtil.getContentLength(head, 0L));
+        request = head;
+        if (HttpUtil.is100ContinueExpected(head)) {
+            context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void appendBody(HttpContent content) {
+        int byteCount = content.content().readableBytes();
+        requireBodySize((long) body.size() + byteCount);
+        if (!bodyBudget.tryAcquire(byteCount)) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "the requests in progress exceed " + HttpServer.MAX_TOTAL_BODY_BYTES
+                            + " bytes; send this one again");
+        }
+        body.writeBytes(ByteBufUtil.getBytes(content.content()));
+    }
+
+    private static void requireBodySize(long byteCount) {
+        if (byteCount > HttpServer.MAX_BODY_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the request body exceeds " + HttpServer.MAX_BODY_BYTES + " bytes");
+        }
+    }
+
+    private void dispatchRequest(Channel channel) {
+        int bodyBytes = body.size();
+        HttpExchange exchange = new HttpExchange(channel, Objects.requireNonNull(request), body.toByteArray());
+        body = new ByteArrayOutputStream();
+        request = null;
+        channel.config().setAutoRead(false);
+        Thread.ofVirtual().name("http-request").start(() -> {
+            try {
+                exchange.serve(handler);
+            } finally {
+                bodyBudget.release(bodyBytes);
+            }
+        });
+    }
+
+    private void refuseRequest(Channel channel, AustralisException error) {
+        refused = true;
+        discardBody();
+        FullHttpResponse response = HttpResponses.createErrorResponse(error);
+        HttpUtil.setKeepAlive(response, false);
+        channel.writeAndFlush(response).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+        channel.eventLoop().schedule(() -> channel.close(), DRAIN_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void discardBody() {
+        bodyBudget.release(body.size());
+        body = new ByteArrayOutputStream();
+    }
+}
