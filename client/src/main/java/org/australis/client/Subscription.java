@@ -1,9 +1,9 @@
 package org.australis.client;
 
-import org.australis.client.subscriber.QuerySubscription;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.client.subscriber.QueryListener;
+import org.australis.client.subscriber.QuerySubscription;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
 import org.australis.runtime.ProcessEnvironment;
