@@ -143,19 +143,15 @@ final class AggregationTable implements BucketState {
     }
 
     private Column buildDistinctColumn(AggregateCall call, DistinctAccumulator distinctValues) {
-        int[] pairGroups = distinctValues.listGroups();
-        Column values = distinctValues.listValues();
-        long[] valueCounts = new long[groups.size()];
-        for (int pair = 0; pair < pairGroups.length; pair++) {
-            valueCounts[pairGroups[pair]] += values.isNull(pair) ? 0 : 1;
-        }
+        long[] valueCounts = distinctValues.countValues(groups.size());
         if (call.kind() == AggregateCall.Kind.COUNT) {
             return new Column.Longs(valueCounts, null);
         }
-        SumAccumulator sums = SumAccumulator.create(values.physicalType());
+        DistinctAccumulator.Pairs pairs = distinctValues.listPairs();
+        SumAccumulator sums = SumAccumulator.create(pairs.values().physicalType());
         sums.resize(groups.size());
-        for (int pair = 0; pair < pairGroups.length; pair++) {
-            sums.updateSum(pairGroups[pair], values, pair, 1);
+        for (int pair = 0; pair < pairs.groups().length; pair++) {
+            sums.updateSum(pairs.groups()[pair], pairs.values(), pair, 1);
         }
         return buildSumColumn(call, sums, valueCounts);
     }

@@ -1,5 +1,6 @@
 package org.australis.engine.aggregate;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.core.batch.Batch;
@@ -11,55 +12,87 @@ import org.australis.core.wire.WireWriter;
 import org.australis.engine.state.KeyTable;
 
 /**
- * The distinct values of each group, as one hash set of (group, value) pairs. A group's exported state is its non-null
- * values in a row: zigzag varints for integers, 8 bytes for doubles, and length-prefixed byte strings.
+ * The distinct values of each group. INT values from 0 to 63 are bits of one word per group, and all others are in one
+ * hash set of (group, value) pairs. A group's exported state is the sequence of its non-null values: zigzag varints for
+ * integers, 8 bytes for doubles, and length-prefixed byte strings.
  */
 final class DistinctAccumulator implements Accumulator {
     private final PhysicalType type;
-    private final KeyTable pairs;
+    private final KeyTable hashedPairs;
+    private long[] bitmaps = {};
+
+    /** The distinct pairs: row {@code i} of {@code values}, which may be NULL, occurs in group {@code groups[i]}. */
+    record Pairs(int[] groups, Column values) {}
 
     DistinctAccumulator(PhysicalType type) {
         this.type = type;
-        this.pairs = new KeyTable(List.of(PhysicalType.INT, type), 0);
+        this.hashedPairs = new KeyTable(List.of(PhysicalType.INT, type), 0);
     }
 
-    /** Returns the group of each distinct pair. */
-    int[] listGroups() {
-        return Arrays.copyOf(((Column.Ints) pairs.buildColumn(0)).values(), pairs.size());
+    Pairs listPairs() {
+        int pair = hashedPairs.size();
+        int pairCount = pair;
+        for (long bitmap : bitmaps) {
+            pairCount += Long.bitCount(bitmap);
+        }
+        int[] groups = Arrays.copyOf(((Column.Ints) hashedPairs.buildColumn(0)).values(), pairCount);
+        ColumnBuilder values = new ColumnBuilder(type, pairCount);
+        values.appendRange(hashedPairs.buildColumn(1), 0, pair);
+        for (int group = 0; group < bitmaps.length; group++) {
+            for (long bits = bitmaps[group]; bits != 0; bits &= bits - 1) {
+                groups[pair++] = group;
+                values.appendInt(Long.numberOfTrailingZeros(bits));
+            }
+        }
+        return new Pairs(groups, values.build());
     }
 
-    /** Returns the value of each distinct pair, NULL included. */
-    Column listValues() {
-        return pairs.buildColumn(1);
+    /** Returns the number of distinct non-null values of each group. */
+    long[] countValues(int groupCount) {
+        long[] counts = new long[groupCount];
+        for (int group = 0; group < Math.min(groupCount, bitmaps.length); group++) {
+            counts[group] = Long.bitCount(bitmaps[group]);
+        }
+        int[] groups = ((Column.Ints) hashedPairs.buildColumn(0)).values();
+        Column values = hashedPairs.buildColumn(1);
+        for (int pair = 0; pair < hashedPairs.size(); pair++) {
+            counts[groups[pair]] += values.isNull(pair) ? 0 : 1;
+        }
+        return counts;
     }
 
     @Override
-    public void resize(int capacity) {}
+    public void resize(int capacity) {
+        if (type == PhysicalType.INT) {
+            bitmaps = Arrays.copyOf(bitmaps, capacity);
+        }
+    }
 
     @Override
     public void addValues(int[] groups, Batch batch, int argument) {
-        addPairs(new Column.Ints(groups, null), batch.getColumn(argument), groups.length);
+        addPairs(groups, batch.getColumn(argument), groups.length);
     }
 
     @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn);
         WireReader reader = new WireReader(encoded.data());
-        ColumnBuilder pairGroups = new ColumnBuilder(PhysicalType.INT, 2 * groups.length);
+        IntArrayList pairGroups = new IntArrayList(2 * groups.length);
         ColumnBuilder values = new ColumnBuilder(type, 2 * groups.length);
         for (int row = 0; row < groups.length; row++) {
             while (reader.position() < encoded.offsets()[row + 1]) {
-                pairGroups.appendInt(groups[row]);
+                pairGroups.add(groups[row]);
                 readValue(reader, values);
             }
         }
-        addPairs(pairGroups.build(), values.build(), values.size());
+        addPairs(pairGroups.elements(), values.build(), values.size());
     }
 
     @Override
     public List<Column> exportStates(int groupCount) {
-        int[] groups = listGroups();
-        Column values = listValues();
+        Pairs pairs = listPairs();
+        int[] groups = pairs.groups();
+        Column values = pairs.values();
         // One linked list of pairs per group. A link is a pair's index plus one, or 0.
         int[] firstLinks = new int[groupCount];
         int[] nextLinks = new int[groups.length];
@@ -82,11 +115,28 @@ final class DistinctAccumulator implements Accumulator {
 
     @Override
     public long estimateBytes() {
-        return pairs.estimateBytes();
+        return hashedPairs.estimateBytes() + (long) Long.BYTES * bitmaps.length;
     }
 
-    private void addPairs(Column groups, Column values, int count) {
-        pairs.assignIds(new Column[] {groups, values}, count);
+    private void addPairs(int[] groups, Column values, int count) {
+        Column groupColumn = new Column.Ints(groups, null);
+        if (!(values instanceof Column.Ints ints)) {
+            hashedPairs.assignIds(new Column[] {groupColumn, values}, count);
+            return;
+        }
+        IntArrayList otherRows = new IntArrayList();
+        for (int row = 0; row < count; row++) {
+            int value = ints.values()[row];
+            if (value < 0 || value >= Long.SIZE) {
+                otherRows.add(row);
+            } else if (!ints.isNull(row)) {
+                bitmaps[groups[row]] |= 1L << value;
+            }
+        }
+        int[] rows = otherRows.elements();
+        int otherCount = otherRows.size();
+        hashedPairs.assignIds(
+                new Column[] {groupColumn.gather(rows, otherCount), ints.gather(rows, otherCount)}, otherCount);
     }
 
     private static void writeValue(WireWriter writer, Column values, int row) {

@@ -14,8 +14,7 @@ import org.australis.core.schema.Schema;
 public final class KeyTable {
     static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final int MIN_CAPACITY = 4;
-    /** Most probes end at the first slot at this load factor, which avoids branch mispredictions. */
-    private static final int SLOTS_PER_KEY = 4;
+    private static final int SLOTS_PER_KEY = 2;
 
     private final KeyCodec[] codecs;
     private final int width;

@@ -45,7 +45,7 @@ public final class RandomRows {
             List.of(VARCHAR, INT),
             List.of(DOUBLE, BIGINT));
     private static final Object[][] VALUES = {
-        {null, 0, 1, -7, Integer.MAX_VALUE, Integer.MIN_VALUE},
+        {null, 0, 63, 64, -7, Integer.MAX_VALUE, Integer.MIN_VALUE},
         {null, 0L, 1L, -3L, Long.MAX_VALUE, Long.MIN_VALUE},
         {null, 0.0, -0.0, 1.0, 1e16, -1e16, 0.1, Double.MIN_VALUE, Double.MAX_VALUE, -Double.MAX_VALUE},
         {null, "", "a", "ab", "\u00ff", "\0"},

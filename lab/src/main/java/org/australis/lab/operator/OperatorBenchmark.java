@@ -57,8 +57,21 @@ public final class OperatorBenchmark {
 
     public static void main(String[] arguments) {
         OperatorBenchmark benchmark = new OperatorBenchmark();
+        benchmark.measureGenerator();
         benchmark.measureAggregations();
         benchmark.measureOtherOperators();
+    }
+
+    private void measureGenerator() {
+        long rowCount = 0;
+        long startNanos = getCpuNanos();
+        for (int tick = 0; tick < TICK_COUNT / 4; tick++) {
+            for (int site = 0; site < traffic.siteCount(); site++) {
+                rowCount += traffic.generateDetections(site, tick).rowCount();
+            }
+        }
+        System.out.printf(
+                Locale.ROOT, "traffic generator: %.1f ns/row%n", (double) (getCpuNanos() - startNanos) / rowCount);
     }
 
     private void measureAggregations() {
@@ -129,12 +142,12 @@ public final class OperatorBenchmark {
         long peakStateBytes = 0;
         for (int repeat = 0; repeat < REPEAT_COUNT; repeat++) {
             Operator operator = factory.get();
-            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            long startNanos = getCpuNanos();
             for (int tick = 0; tick < ticks.size(); tick++) {
                 runTick(operator, ticks.get(tick), tick, _ -> {});
                 peakStateBytes = Math.max(peakStateBytes, operator.estimateStateBytes());
             }
-            cpuNanos[repeat] = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+            cpuNanos[repeat] = getCpuNanos() - startNanos;
         }
         Arrays.sort(cpuNanos);
         long medianNanos = cpuNanos[REPEAT_COUNT / 2];
@@ -191,6 +204,10 @@ public final class OperatorBenchmark {
                     return batch.gather(rows, rows.length);
                 })
                 .toList();
+    }
+
+    private static long getCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
     private static Batch truncateTimes(Batch batch) {
