@@ -14,7 +14,7 @@ class GroupAggregateOperatorTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
     void groupsEqualTheReference(int seed) {
-        long maxOffset = seed - 1;
+        long maxOffset = seed - 1L;
         List<Integer> keys = RandomRows.concatenateLists(RandomRows.selectKeys(seed), List.of(RandomRows.TIME));
         List<AggregateCall> calls = seed == 5 ? List.of() : ReferenceAggregates.listAllCalls();
         PlanNode.GroupAggregate node =

@@ -25,7 +25,7 @@ class SessionOperatorTest {
     @MethodSource("listSeeds")
     void sessionsEqualTheReference(int seed) {
         long maxOffset = seed % 2 * 13L;
-        long gap = 2 + seed / 2;
+        long gap = 2L + seed / 2;
         long queryStart = seed % 3 == 1 ? -250 : Timestamps.BEGINNING;
         PlanNode.SessionAssign node = new PlanNode.SessionAssign(
                 RandomRows.INPUT, new TimeColumn(0, maxOffset), RandomRows.selectKeys(seed), gap);
