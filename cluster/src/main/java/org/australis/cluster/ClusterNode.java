@@ -8,6 +8,7 @@ import org.australis.cluster.admin.StatusService;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.catalog.raft.CatalogVoter;
+import org.australis.cluster.fragment.FragmentHost;
 import org.australis.cluster.ingest.IngestService;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.placement.LatencyMonitor;
@@ -44,9 +45,11 @@ public final class ClusterNode {
         }
         catalog.start(this::listVotersByDistance);
         ingest.start();
+        FragmentHost fragments = new FragmentHost(endpoint, catalog, ingest);
+        fragments.start();
         StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
         new AdminService(endpoint, catalog, streams).start();
-        new StatusService(endpoint, catalog, streams, List::of, heapUsedBytes).start();
+        new StatusService(endpoint, catalog, streams, fragments::listStatuses, heapUsedBytes).start();
         new LatencyMonitor(endpoint, catalog).start();
     }
 

@@ -5,7 +5,7 @@ import java.util.Set;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.placement.QueryPlacer;
-import org.australis.cluster.placement.ScanInput;
+import org.australis.cluster.placement.ScanStreams;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
@@ -85,7 +85,7 @@ final class QueryCreator {
                 plan,
                 options,
                 plan.scans().stream()
-                        .map(scan -> ScanInput.resolve(scan, draft.getSnapshot()))
+                        .map(scan -> ScanStreams.resolve(scan, draft.getSnapshot()))
                         .toList());
     }
 

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.placement.QueryPlacer;
-import org.australis.cluster.placement.ScanInput;
+import org.australis.cluster.placement.ScanStreams;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.engine.plan.QueryPlan;
@@ -34,7 +34,7 @@ final class QueryExplainer {
         lines.add("max_delay: " + Durations.formatDuration(maxDelayNanos) + "; stages: "
                 + plan.stages().size());
         for (int index = 0; index < plan.scans().size(); index++) {
-            ScanInput input = ScanInput.resolve(plan.scans().get(index), snapshot);
+            ScanStreams input = ScanStreams.resolve(plan.scans().get(index), snapshot);
             String streams = "  reads " + input.readStreamCount() + " of " + input.totalStreamCount() + " streams ("
                     + (input.totalStreamCount() - input.readStreamCount()) + " pruned)"
                     + (input.regions().isEmpty() ? "" : " in " + String.join(", ", input.regions()));

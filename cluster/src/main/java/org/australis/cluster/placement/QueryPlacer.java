@@ -41,7 +41,7 @@ public final class QueryPlacer {
      * @param inputs the streams of each scan
      * @throws AustralisException if an option names an unknown region, or the bound cannot be met
      */
-    public Assignment placeQuery(QueryPlan plan, QueryOptions options, List<ScanInput> inputs) {
+    public Assignment placeQuery(QueryPlan plan, QueryOptions options, List<ScanStreams> inputs) {
         List<String> allRegions = topology.listRegions();
         for (String region : options.regions()) {
             if (!allRegions.contains(region)) {
@@ -86,7 +86,11 @@ public final class QueryPlacer {
     }
 
     private Layout createLayout(
-            QueryPlan plan, QueryOptions options, List<ScanInput> inputs, List<String> inputRegions, boolean farApart) {
+            QueryPlan plan,
+            QueryOptions options,
+            List<ScanStreams> inputs,
+            List<String> inputRegions,
+            boolean farApart) {
         List<List<List<String>>> replicasByStage = new ChainLayout(
                         config,
                         topology,

@@ -157,9 +157,9 @@ public final class CatalogVoter {
         }
 
         @Override
-        public void onRaftMessage(long catalogId, VoterId target, RaftMessage message) {
+        public void onRaftMessage(long catalogId, VoterId target, RaftMessage message, long senderLastIndex) {
             if (replica != null && catalogId == store.getCatalogId() && target.equals(store.getId())) {
-                replica.receiveMessage(message);
+                replica.receiveMessage(message, senderLastIndex);
             }
         }
 

@@ -3,12 +3,14 @@ package org.australis.cluster.catalog.raft;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
 import java.util.Random;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,8 +23,7 @@ final class RaftReplica implements Transport {
             .setLeaderHeartbeatTimeoutSecs(RaftExecutor.CLOCK_RATE)
             .setLeaderHeartbeatPeriodSecs(1)
             .setLeaderElectionTimeoutMillis(400L * RaftExecutor.CLOCK_RATE)
-            // A leader searches for the end of a follower's log one entry per round trip, so the log is kept short.
-            .setCommitCountToTakeSnapshot(64)
+            .setCommitCountToTakeSnapshot(128)
             .setMaxPendingLogEntryCount(256)
             .setAppendEntriesRequestBatchSize(32)
             .setTransferSnapshotsFromFollowersEnabled(false)
@@ -90,8 +91,10 @@ final class RaftReplica implements Transport {
         return failed;
     }
 
-    void receiveMessage(RaftMessage message) {
-        if (!electionFilter.isSuppressed(message, endpoint.monotonicNanos())) {
+    void receiveMessage(RaftMessage message, long senderLastIndex) {
+        if (message instanceof AppendEntriesFailureResponse failure && isLeader()) {
+            skipAbsentEntries(failure, senderLastIndex);
+        } else if (!electionFilter.isSuppressed(message, endpoint.monotonicNanos())) {
             node.handle(message);
         }
     }
@@ -101,14 +104,38 @@ final class RaftReplica implements Transport {
     }
 
     @Override
-    public void send(RaftEndpoint target, RaftMessage message) {
+    public void send(@Nullable RaftEndpoint target, RaftMessage message) {
+        if (target == null) {
+            // MicroRaft acknowledges a snapshot to the leader, also when it knows none.
+            return;
+        }
         electionFilter.recordSentMessage((VoterId) target, message, endpoint.monotonicNanos());
-        store.runWhenDurable(() -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, message));
+        long lastIndex = store.getProgress().lastIndex();
+        store.runWhenDurable(() -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, message, lastIndex));
     }
 
     @Override
     public boolean isReachable(RaftEndpoint target) {
         return endpoint.messenger().isResponsive(((VoterId) target).node());
+    }
+
+    /**
+     * MicroRaft searches for the end of a follower's log one entry per round trip. This delivers at once the rejections
+     * that the follower would send for the entries that it lacks. Only the last one releases the flow control.
+     */
+    private void skipAbsentEntries(AppendEntriesFailureResponse failure, long followerLastIndex) {
+        long lastRejectedIndex = Math.min(failure.getExpectedNextIndex(), followerLastIndex + 2);
+        for (long index = failure.getExpectedNextIndex(); index >= lastRejectedIndex; index--) {
+            node.handle(RaftLogCodec.MODELS
+                    .createAppendEntriesFailureResponseBuilder()
+                    .setGroupId(failure.getGroupId())
+                    .setSender(failure.getSender())
+                    .setTerm(failure.getTerm())
+                    .setExpectedNextIndex(index)
+                    .setFlowControlSequenceNumber(
+                            index == lastRejectedIndex ? failure.getFlowControlSequenceNumber() : -1)
+                    .build());
+        }
     }
 
     private void recordCommit() {

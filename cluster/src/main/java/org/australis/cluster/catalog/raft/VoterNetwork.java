@@ -23,7 +23,8 @@ final class VoterNetwork {
         /** {@code observedProgress} is what the peer has seen the identities of this node prove. */
         void onHello(VoterHello hello, Map<VoterId, RaftProgress> observedProgress);
 
-        void onRaftMessage(long catalogId, VoterId target, RaftMessage message);
+        /** {@code senderLastIndex} is the end of the sender's log. */
+        void onRaftMessage(long catalogId, VoterId target, RaftMessage message, long senderLastIndex);
     }
 
     private final Endpoint endpoint;
@@ -74,7 +75,7 @@ final class VoterNetwork {
     }
 
     /** Drops the message if the connection is down or full. Raft repeats what it needs. */
-    void sendRaftMessage(long catalogId, VoterId target, RaftMessage message) {
+    void sendRaftMessage(long catalogId, VoterId target, RaftMessage message, long lastIndex) {
         Session session = outgoingSessions.get(target.node());
         if (session != null && session.isWritable()) {
             session.send(writer -> {
@@ -82,6 +83,7 @@ final class VoterNetwork {
                 writer.writeLong(catalogId);
                 VoterId.write(writer, target);
                 RaftMessageCodec.write(writer, message);
+                writer.writeVarLong(lastIndex);
             });
         }
     }
@@ -119,7 +121,7 @@ final class VoterNetwork {
                     (VoterId) message.getSender(),
                     RaftProgress.deriveFrom(message),
                     (known, next) -> known.isBehind(next) ? next : known);
-            listener.onRaftMessage(catalogId, target, message);
+            listener.onRaftMessage(catalogId, target, message, reader.readVarLong());
         }
 
         @Override

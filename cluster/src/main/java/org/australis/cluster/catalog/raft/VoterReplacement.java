@@ -40,9 +40,6 @@ final class VoterReplacement {
             }
         }
         if (!joiners.isEmpty()) {
-            // With a fresh snapshot, the leader need not search its whole log for the learner's end.
-            Futures.addCallbacks(
-                    leader.takeSnapshot(), report -> {}, error -> LOG.info("snapshot failed: {}", error.getMessage()));
             changeMembership(leader, joiners.getFirst(), MembershipChangeMode.ADD_LEARNER);
         }
     }

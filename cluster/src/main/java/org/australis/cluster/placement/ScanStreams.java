@@ -11,17 +11,17 @@ import org.australis.engine.plan.QueryPlan;
  *
  * @param regions the regions of those streams, in the order of their names
  */
-public record ScanInput(List<String> regions, int readStreamCount, int totalStreamCount) {
-    public static ScanInput resolve(QueryPlan.Scan scan, CatalogSnapshot snapshot) {
+public record ScanStreams(List<String> regions, int readStreamCount, int totalStreamCount) {
+    public static ScanStreams resolve(QueryPlan.Scan scan, CatalogSnapshot snapshot) {
         TableEntry table = snapshot.find(TableEntry.KIND, scan.table());
         if (table == null) {
-            return new ScanInput(List.of(), 0, 0);
+            return new ScanStreams(List.of(), 0, 0);
         }
         StreamMatcher matcher = StreamMatcher.compile(table.definition(), scan.streamPredicate());
         List<TableEntry.Stream> streams = table.streams().stream()
                 .filter(stream -> matcher.matches(stream.name(), stream.site()))
                 .toList();
-        return new ScanInput(
+        return new ScanStreams(
                 streams.stream()
                         .map(TableEntry.Stream::region)
                         .distinct()
