@@ -8,7 +8,7 @@ import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.PhysicalType;
 import org.jspecify.annotations.Nullable;
 
-/** A shape with the columns and constants of one term. It is thread-safe, and obtains each kernel on first use. */
+/** A shape with the columns and constants of one term. It is thread-safe. */
 final class BoundTerm {
     /** Keeps a kernel well below the JVM's limit of 64 KiB of code per method. */
     private static final int MAX_TERM_COUNT = 1200;
@@ -21,7 +21,8 @@ final class BoundTerm {
     /** Kernels have no fields, so a data race on this array is harmless. */
     private final @Nullable Kernel[] kernels = new Kernel[Kernel.Loop.values().length * 4];
 
-    BoundTerm(Term term, PhysicalType storage) {
+    /** Obtains the plain kernel for {@code expectedLoop} now, so that the first batch does not wait for class loading. */
+    BoundTerm(Term term, PhysicalType storage, Kernel.Loop expectedLoop) {
         long termCount = term.streamTerms().count();
         if (termCount > MAX_TERM_COUNT) {
             throw new AustralisException(
@@ -34,6 +35,7 @@ final class BoundTerm {
         this.storage = storage;
         this.inputs = inputList.toArray(Term.Input[]::new);
         this.parameters = parameterList.toArray();
+        getKernel(expectedLoop, false, false);
     }
 
     int filter(

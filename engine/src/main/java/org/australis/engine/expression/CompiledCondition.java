@@ -46,33 +46,36 @@ public final class CompiledCondition {
     }
 
     public static CompiledCondition compilePredicate(Expression predicate) {
-        return compileJoinCondition(List.of(predicate), Integer.MAX_VALUE);
+        return compileConjunction(List.of(predicate), Integer.MAX_VALUE, Kernel.Loop.RANGE);
     }
 
     /** Compiles the conjunction of {@code conditions}, in which the right columns follow the left ones. */
     public static CompiledCondition compileJoinCondition(List<Expression> conditions, int leftColumnCount) {
+        return compileConjunction(conditions, leftColumnCount, Kernel.Loop.PAIRS);
+    }
+
+    private static CompiledCondition compileConjunction(List<Expression> conditions, int leftColumnCount, Kernel.Loop loop) {
         ExpressionLowering lowering = new ExpressionLowering(leftColumnCount);
-        List<Conjunct> conjuncts = new ArrayList<>();
+        List<Term> conjuncts = new ArrayList<>();
         for (Expression condition : conditions) {
             addConjuncts(CastLowering.coerce(lowering.lowerExpression(condition), DataType.BOOLEAN), conjuncts);
         }
-        conjuncts.sort(Comparator.comparing(Conjunct::tier));
-        return new CompiledCondition(conjuncts);
+        return new CompiledCondition(conjuncts.stream().map(term -> createConjunct(term, loop)).sorted(Comparator.comparing(Conjunct::tier)).toList());
     }
 
     public AdaptiveFilter createFilter(FailureListener failures) {
         return new AdaptiveFilter(conjuncts, failures);
     }
 
-    private static void addConjuncts(Term term, List<Conjunct> conjuncts) {
+    private static void addConjuncts(Term term, List<Term> conjuncts) {
         if (term instanceof Term.Control control && control.kind() == Term.Control.Kind.AND) {
             control.arguments().forEach(argument -> addConjuncts(argument, conjuncts));
             return;
         }
-        conjuncts.add(createConjunct(term));
+        conjuncts.add(term);
         Term band = deriveDeclinationBand(term);
         if (band != null) {
-            conjuncts.add(createConjunct(band));
+            conjuncts.add(band);
         }
     }
 
@@ -92,9 +95,9 @@ public final class CompiledCondition {
         return classifyTerm(band) == Tier.REORDERABLE ? band : null;
     }
 
-    private static Conjunct createConjunct(Term term) {
+    private static Conjunct createConjunct(Term term, Kernel.Loop loop) {
         return new Conjunct(
-                new BoundTerm(term, PhysicalType.INT),
+                new BoundTerm(term, PhysicalType.INT, loop),
                 classifyTerm(term),
                 term.streamTerms().count(),
                 KernelGenerator.findBranchFreeMethod(term) != null);

@@ -19,7 +19,7 @@ public final class CompiledProjection {
                 .term();
         PhysicalType storage = expression.type().physicalType();
         boolean isPassThrough = term instanceof Term.Input input && input.storage() == storage;
-        boundTerm = isPassThrough ? null : new BoundTerm(term, storage);
+        boundTerm = isPassThrough ? null : new BoundTerm(term, storage, Kernel.Loop.PROJECTION);
     }
 
     /** Returns the indexes of the columns that the expression reads. */

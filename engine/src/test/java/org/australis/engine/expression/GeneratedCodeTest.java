@@ -155,7 +155,7 @@ class GeneratedCodeTest {
         Term term = new ExpressionLowering(Integer.MAX_VALUE)
                 .lowerExpression(predicate)
                 .term();
-        return new BoundTerm(term, PhysicalType.INT).getKernel(Kernel.Loop.RANGE, false, false);
+        return new BoundTerm(term, PhysicalType.INT, Kernel.Loop.RANGE).getKernel(Kernel.Loop.RANGE, false, false);
     }
 
     private static List<Object> readRow(Batch batch, int row) {
