@@ -68,7 +68,8 @@ public final class PipelineCompiler {
         long queryStart = options.queryStart();
         return switch (node) {
             case PlanNode.Calc calc -> CalcOperator.compile(calc);
-            case PlanNode.Union _, PlanNode.Input _ -> UnionOperator::new;
+            case PlanNode.Input input -> throw new IllegalArgumentException(input + " has no operator");
+            case PlanNode.Union _ -> UnionOperator::new;
             case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart);
             case PlanNode.SessionAssign session -> () -> new SessionOperator(session, queryStart);
             case PlanNode.WindowAggregate aggregate -> () -> new WindowAggregateOperator(aggregate, queryStart);

@@ -54,13 +54,17 @@ public final class CompiledCondition {
         return compileConjunction(conditions, leftColumnCount, Kernel.Loop.PAIRS);
     }
 
-    private static CompiledCondition compileConjunction(List<Expression> conditions, int leftColumnCount, Kernel.Loop loop) {
+    private static CompiledCondition compileConjunction(
+            List<Expression> conditions, int leftColumnCount, Kernel.Loop loop) {
         ExpressionLowering lowering = new ExpressionLowering(leftColumnCount);
         List<Term> conjuncts = new ArrayList<>();
         for (Expression condition : conditions) {
             addConjuncts(CastLowering.coerce(lowering.lowerExpression(condition), DataType.BOOLEAN), conjuncts);
         }
-        return new CompiledCondition(conjuncts.stream().map(term -> createConjunct(term, loop)).sorted(Comparator.comparing(Conjunct::tier)).toList());
+        return new CompiledCondition(conjuncts.stream()
+                .map(term -> createConjunct(term, loop))
+                .sorted(Comparator.comparing(Conjunct::tier))
+                .toList());
     }
 
     public AdaptiveFilter createFilter(FailureListener failures) {
