@@ -39,7 +39,7 @@ final class JvmArguments {
 
     static List<String> createForEmulator(Path clusterDirectory) {
         List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
-        // A small young generation keeps pauses, which add to every emulated delay, near a millisecond.
+        // A small young generation keeps pauses, which add to every emulated delay, at a few milliseconds.
         arguments.addAll(List.of("-Xmn32m", "-Xmx1g", "-XX:MaxDirectMemorySize=8g", "-XX:+PerfDisableSharedMem"));
         arguments.add("-Dio.netty.leakDetection.level=disabled");
         arguments.addAll(List.of(WanEmulatorMain.class.getName(), clusterDirectory.toString()));

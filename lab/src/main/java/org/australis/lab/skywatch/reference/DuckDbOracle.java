@@ -1,5 +1,7 @@
 package org.australis.lab.skywatch.reference;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -26,8 +28,10 @@ import org.duckdb.DuckDBConnection;
 /**
  * Evaluates the unchanged views of {@code oracle.sql} in DuckDB. It is thread-safe.
  *
- * <p>DuckDB's joins take time quadratic in the length of the run, so the three families that only join within a
- * fraction of a second are evaluated in slices of {@code due_ts}, each over the input of that slice and a margin.
+ * <p>Only the {@code detections} view is restricted, in two ways that cannot change a result. DuckDB's joins take time
+ * quadratic in the length of the run, so the three families that join within a fraction of a second are evaluated in
+ * slices of {@code due_ts}, each over the input of that slice and a margin. And {@code beam_health}, which copies each
+ * row into up to 60 windows, reads only the rows that can share a window with one that passes its HAVING clause.
  */
 public final class DuckDbOracle implements AutoCloseable {
     private static final String DETECTION_LOG_TABLE = "detection_log";
@@ -35,9 +39,21 @@ public final class DuckDbOracle implements AutoCloseable {
     /** The inputs of a row of a sliced family are at most 500 ms from its {@code due_ts}. */
     private static final long SLICE_MARGIN = 600 * Timestamps.MILLISECOND;
 
+    /** Captures the window size in seconds and the threshold of a {@code beam_health} query. */
+    private static final Pattern PEAK_CONDITION =
+            Pattern.compile("(?s)INTERVAL '(\\d+)' SECOND\\)\\).*HAVING MAX\\(snr\\) > (\\d+);");
+
     private static final String DEFINITIONS = """
-            CREATE VIEW detections AS SELECT * FROM detection_log
+            CREATE VIEW detection_slice AS SELECT * FROM detection_log
             WHERE ts >= make_timestamp(getvariable('input_from')) AND ts < make_timestamp(getvariable('input_to'));
+            CREATE VIEW detections AS
+            SELECT * FROM detection_slice WHERE getvariable('peak_snr') IS NULL
+            UNION ALL
+            SELECT d.* FROM detection_slice d
+            SEMI JOIN (SELECT stream_id, ts FROM detection_slice WHERE snr > getvariable('peak_snr')::DOUBLE) peak
+              ON d.stream_id = peak.stream_id
+             AND d.ts BETWEEN peak.ts - to_seconds(getvariable('window_seconds')::DOUBLE)
+                          AND peak.ts + to_seconds(getvariable('window_seconds')::DOUBLE);
             CREATE MACRO angular_separation(ra1, decl1, ra2, decl2) AS degrees(2 * asin(least(1, sqrt(
               pow(sin(radians(decl2 - decl1) / 2), 2)
               + cos(radians(decl1)) * cos(radians(decl2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))));
@@ -71,6 +87,11 @@ public final class DuckDbOracle implements AutoCloseable {
         try (Connection connection = database.duplicate();
                 Statement statement = connection.createStatement()) {
             checkColumnNames(statement, query, schema);
+            Matcher peakCondition = PEAK_CONDITION.matcher(query.sql());
+            if (query.family() == QueryFamily.BEAM_HEALTH && peakCondition.find()) {
+                statement.execute("SET VARIABLE window_seconds = " + peakCondition.group(1));
+                statement.execute("SET VARIABLE peak_snr = " + peakCondition.group(2));
+            }
             BatchBuilder builder = new BatchBuilder(schema, 0);
             for (Span slice : listSlices(query.family())) {
                 restrictInput(statement, slice.from() - SLICE_MARGIN, slice.to() + SLICE_MARGIN);
