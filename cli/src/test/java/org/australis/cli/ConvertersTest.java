@@ -1,9 +1,10 @@
 package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class ConvertersTest {
     @Test
@@ -15,7 +16,8 @@ class ConvertersTest {
         assertThat(Stream.of("512m", "512MiB", "0.5g"))
                 .allMatch(text -> new Converters.MebibytesConverter().convert(text) == 512);
         assertThat(Stream.of("90", "90s", "1.5m"))
-                .allMatch(text -> new Converters.SecondsConverter().convert(text).toSeconds() == 90);
+                .allMatch(
+                        text -> new Converters.SecondsConverter().convert(text).toSeconds() == 90);
     }
 
     @Test

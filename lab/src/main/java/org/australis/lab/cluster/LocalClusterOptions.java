@@ -67,8 +67,8 @@ public record LocalClusterOptions(
         return 2 * regionCount * nodesPerRegion + regionCount + 1;
     }
 
-    /** Creates the configuration. It takes all of {@link #countPorts} but one from {@code ports}. */
-    ClusterConfig createConfig(Iterator<Integer> ports) {
+    /** Creates the configuration. It takes two {@code ports} per node and, with an emulator, one per region. */
+    public ClusterConfig createConfig(Iterator<Integer> ports) {
         String host = "127.0.0.1";
         List<ClusterConfig.Node> nodes = new ArrayList<>();
         Map<String, Integer> socksPorts = new TreeMap<>();
