@@ -41,6 +41,8 @@ final class JvmArguments {
         List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
         // A small young generation keeps pauses, which add to every emulated delay, at a few milliseconds.
         arguments.addAll(List.of("-Xmn32m", "-Xmx1g", "-XX:MaxDirectMemorySize=8g", "-XX:+PerfDisableSharedMem"));
+        arguments.add("-Dorg.slf4j.simpleLogger.showDateTime=true");
+        arguments.add("-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         arguments.add("-Dio.netty.leakDetection.level=disabled");
         arguments.addAll(List.of(WanEmulatorMain.class.getName(), clusterDirectory.toString()));
         return arguments;

@@ -44,13 +44,13 @@ final class ProcessRegistry {
         Files.createDirectories(logDirectory);
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of("-cp", resolveClassPath()));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(logDirectory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(getLogFile(name).toFile()));
-        builder.environment().put("CLASSPATH", resolveClassPath());
         // Without a limit, glibc keeps up to eight malloc arenas per core in every process.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
         Process process = builder.start();
