@@ -1,5 +1,6 @@
 package org.australis.cluster;
 
+import org.australis.cluster.placement.ReplicaReplacer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -49,7 +50,9 @@ public final class ClusterNode {
         fragments.start();
         StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
         new AdminService(endpoint, catalog, streams).start();
-        new StatusService(endpoint, catalog, streams, fragments::listStatuses, heapUsedBytes).start();
+        StatusService status = new StatusService(endpoint, catalog, streams, fragments::listStatuses, heapUsedBytes);
+status.start();
+new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         new LatencyMonitor(endpoint, catalog).start();
     }
 

@@ -1,5 +1,7 @@
 package org.australis.cluster.admin;
 
+import org.australis.core.config.ClusterConfig;
+import org.australis.cluster.placement.NodeProbe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +37,7 @@ final class SchemaStatements {
                 .toList();
         CompletableFuture<Set<String>> probe = starts.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
-                : NodeProbe.findUnreachableNodes(endpoint);
+                : new NodeProbe(endpoint).findUnreachableNodes(endpoint.config().nodes().stream().map(ClusterConfig.Node::name).toList());
         return committer
                 .commitDraft(draft -> InputTimes.fetch(streams, draft.getSnapshot(), starts)
                         .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()

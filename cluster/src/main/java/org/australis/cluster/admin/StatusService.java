@@ -1,5 +1,6 @@
 package org.australis.cluster.admin;
 
+import org.australis.cluster.placement.NodeProbe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -59,6 +60,11 @@ public final class StatusService {
     public void start() {
         endpoint.rpc().register(GET_NODE_REPORT, request -> CompletableFuture.completedFuture(createReport(request)));
         endpoint.rpc().register(AdminMethods.GET_STATUS, this::getStatus);
+    }
+
+    /** Returns the fragment replicas of one node. */
+    public CompletableFuture<List<FragmentStatus>> fetchFragmentStatuses(String node) {
+        return endpoint.rpc().call(node, GET_NODE_REPORT, new ReportRequest(0), NodeProbe.TIMEOUT_NANOS).thenApply(NodeReport::fragments);
     }
 
     private NodeReport createReport(ReportRequest request) {

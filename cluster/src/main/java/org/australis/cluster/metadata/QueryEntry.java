@@ -1,5 +1,6 @@
 package org.australis.cluster.metadata;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.australis.cluster.catalog.CatalogKind;
 import org.australis.engine.plan.QueryPlan;
@@ -31,9 +32,22 @@ public record QueryEntry(
                 id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages);
     }
 
+    public List<String> listReplicas(int stage, int partition) {
+        return stages.get(stage).replicasByPartition().get(partition);
+    }
+
+    /** Returns this query with other replicas for one fragment. */
+    public QueryEntry replaceReplicas(int stage, int partition, List<String> replicas) {
+        List<List<String>> replicasByPartition = new ArrayList<>(stages.get(stage).replicasByPartition());
+        replicasByPartition.set(partition, replicas);
+        List<StageAssignment> nextStages = new ArrayList<>(stages);
+        nextStages.set(stage, new StageAssignment(stages.get(stage).deadlineNanos(), replicasByPartition));
+        return new QueryEntry(id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, scans, nextStages);
+    }
+
     /** Returns the replicas of the last stage. */
     public List<String> listOutputNodes() {
-        return stages.getLast().replicasByPartition().getFirst();
+        return listReplicas(stages.size() - 1, 0);
     }
 
     /**

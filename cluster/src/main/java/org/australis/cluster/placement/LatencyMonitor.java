@@ -25,9 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LatencyMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(LatencyMonitor.class);
-    private static final int MAX_CANDIDATE_COUNT = 3;
     private static final int SAMPLE_COUNT = 4;
-    private static final long PING_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
+    private static final long SEARCH_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
     private static final long MIN_PERIOD_NANOS = Timestamps.SECOND;
     private static final long MAX_PERIOD_NANOS = 120 * Timestamps.SECOND;
 
@@ -36,6 +35,7 @@ public final class LatencyMonitor {
 
     private final Endpoint endpoint;
     private final Catalog catalog;
+    private final NodeProbe probe;
     private final List<String> regions;
     private final Map<String, Integer> increaseCountsByRegion = new HashMap<>();
     private long periodNanos = MIN_PERIOD_NANOS;
@@ -43,26 +43,19 @@ public final class LatencyMonitor {
     public LatencyMonitor(Endpoint endpoint, Catalog catalog) {
         this.endpoint = endpoint;
         this.catalog = catalog;
+        this.probe = new NodeProbe(endpoint);
         this.regions = endpoint.config().listRegions();
     }
 
     public void start() {
-        if (listCandidates(endpoint.region()).contains(endpoint.name())) {
+        if (probe.isMonitorCandidate()) {
             runRound();
         }
     }
 
-    private List<String> listCandidates(String region) {
-        return endpoint.config().listNodeNames(region).stream()
-                .limit(MAX_CANDIDATE_COUNT)
-                .toList();
-    }
 
     private void runRound() {
-        List<String> candidates = listCandidates(endpoint.region());
-        List<String> predecessors = candidates.subList(0, candidates.indexOf(endpoint.name()));
-        CompletableFuture<Boolean> round = findLiveNode(predecessors)
-                .thenCompose(predecessor -> predecessor.isPresent()
+CompletableFuture<Boolean> round = probe.isRegionMonitor().thenCompose(monitoring -> !monitoring
                         ? CompletableFuture.completedFuture(true)
                         : Futures.collectAll(regions.stream()
                                         .map(this::measureRegion)
@@ -88,44 +81,25 @@ public final class LatencyMonitor {
 
     /** Returns the smallest of several round trips, or nothing if the region does not answer. */
     private CompletableFuture<Optional<Long>> measureRegion(String region) {
-        List<String> targets = new ArrayList<>(listCandidates(region));
+        List<String> targets = new ArrayList<>(probe.listMonitorCandidates(region));
         if (targets.remove(endpoint.name())) {
             targets.addLast(endpoint.name());
         }
-        return findLiveNode(targets)
-                .thenCompose(node -> node.isEmpty()
-                        ? CompletableFuture.completedFuture(Optional.<Long>empty())
-                        : sampleRoundTrips(node.get(), SAMPLE_COUNT, Long.MAX_VALUE)
-                                .thenApply(Optional::of))
-                .exceptionally(error -> Optional.empty());
+return HedgedCall.start(endpoint.scheduler(), targets, Timestamps.SECOND, SEARCH_TIMEOUT_NANOS, node -> probe.sendPing(node).thenApply(response -> node))
+.thenCompose(node -> sampleRoundTrips(node, SAMPLE_COUNT, Long.MAX_VALUE)).thenApply(Optional::of).exceptionally(error -> Optional.empty());
     }
 
-    private CompletableFuture<Optional<String>> findLiveNode(List<String> nodeNames) {
-        if (nodeNames.isEmpty()) {
-            return CompletableFuture.completedFuture(Optional.empty());
-        }
-        return HedgedCall.start(
-                        endpoint.scheduler(),
-                        nodeNames,
-                        Timestamps.SECOND,
-                        PING_TIMEOUT_NANOS,
-                        node -> sendPing(node).thenApply(response -> Optional.of(node)))
-                .exceptionally(error -> Optional.empty());
-    }
 
     private CompletableFuture<Long> sampleRoundTrips(String node, int remainingCount, long minNanos) {
         if (remainingCount == 0) {
             return CompletableFuture.completedFuture(minNanos);
         }
         long startNanos = endpoint.monotonicNanos();
-        return sendPing(node)
+        return probe.sendPing(node)
                 .thenCompose(response -> sampleRoundTrips(
                         node, remainingCount - 1, Math.min(minNanos, endpoint.monotonicNanos() - startNanos)));
     }
 
-    private CompletableFuture<AdminMethods.PingResponse> sendPing(String node) {
-        return endpoint.rpc().call(node, AdminMethods.PING, new AdminMethods.Ping(), PING_TIMEOUT_NANOS);
-    }
 
     private CompletableFuture<Boolean> recordMeasurements(List<Optional<Long>> measurements) {
         Map<String, Long> recorded = findRecordedRoundTrips();

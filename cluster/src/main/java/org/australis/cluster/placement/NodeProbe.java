@@ -1,0 +1,51 @@
+package org.australis.cluster.placement;
+
+import org.australis.protocol.admin.AdminMethods;
+import java.util.concurrent.CompletableFuture;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import java.util.List;
+import java.util.Set;
+import org.australis.core.time.Timestamps;
+import java.util.TreeSet;
+/** Finds out which nodes answer. */
+public final class NodeProbe {
+    /** Enough to open a connection and make a call across the longest link. */
+    public static final long TIMEOUT_NANOS = 1500 * Timestamps.MILLISECOND;
+
+    private static final int MAX_MONITOR_CANDIDATE_COUNT = 3;
+
+    private final Endpoint endpoint;
+
+    public NodeProbe(Endpoint endpoint) {
+        this.endpoint = endpoint;
+    }
+
+    /** Returns the nodes that may monitor a region, in order of precedence. */
+    public List<String> listMonitorCandidates(String region) {
+        return endpoint.config().listNodeNames(region).stream().limit(MAX_MONITOR_CANDIDATE_COUNT).toList();
+    }
+
+    public boolean isMonitorCandidate() {
+        return listMonitorCandidates(endpoint.region()).contains(endpoint.name());
+    }
+
+    /** Returns whether this candidate is the first live one of its region. Two nodes may briefly both believe so. */
+    public CompletableFuture<Boolean> isRegionMonitor() {
+        List<String> candidates = listMonitorCandidates(endpoint.region());
+        List<String> predecessors = candidates.subList(0, candidates.indexOf(endpoint.name()));
+        return findUnreachableNodes(predecessors).thenApply(unreachableNodes -> unreachableNodes.size() == predecessors.size());
+    }
+
+    public CompletableFuture<Set<String>> findUnreachableNodes(List<String> nodeNames) {
+        Set<String> unreachableNodes = new TreeSet<>();
+        return Futures.collectAll(nodeNames.stream()
+                        .map(node -> sendPing(node).handle((response, error) -> error != null && unreachableNodes.add(node)))
+                        .toList())
+                .thenApply(results -> unreachableNodes);
+    }
+
+    CompletableFuture<AdminMethods.PingResponse> sendPing(String node) {
+        return endpoint.rpc().call(node, AdminMethods.PING, new AdminMethods.Ping(), TIMEOUT_NANOS);
+    }
+}
