@@ -1,6 +1,5 @@
 package org.australis.cluster;
 
-import org.australis.cluster.placement.ReplicaReplacer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -14,6 +13,7 @@ import org.australis.cluster.ingest.IngestService;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.placement.LatencyMonitor;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.cluster.placement.ReplicaReplacer;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.Endpoint;
 
@@ -51,8 +51,8 @@ public final class ClusterNode {
         StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
         new AdminService(endpoint, catalog, streams).start();
         StatusService status = new StatusService(endpoint, catalog, streams, fragments::listStatuses, heapUsedBytes);
-status.start();
-new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
+        status.start();
+        new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         new LatencyMonitor(endpoint, catalog).start();
     }
 

@@ -1,12 +1,12 @@
 package org.australis.cluster.admin;
 
-import org.australis.core.config.ClusterConfig;
-import org.australis.cluster.placement.NodeProbe;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.placement.NodeProbe;
+import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.sql.statement.StartOption;
@@ -37,7 +37,10 @@ final class SchemaStatements {
                 .toList();
         CompletableFuture<Set<String>> probe = starts.isEmpty()
                 ? CompletableFuture.completedFuture(Set.of())
-                : new NodeProbe(endpoint).findUnreachableNodes(endpoint.config().nodes().stream().map(ClusterConfig.Node::name).toList());
+                : new NodeProbe(endpoint)
+                        .findUnreachableNodes(endpoint.config().nodes().stream()
+                                .map(ClusterConfig.Node::name)
+                                .toList());
         return committer
                 .commitDraft(draft -> InputTimes.fetch(streams, draft.getSnapshot(), starts)
                         .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()

@@ -1,6 +1,5 @@
 package org.australis.cluster.admin;
 
-import org.australis.cluster.placement.NodeProbe;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.placement.NodeProbe;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
@@ -64,7 +64,9 @@ public final class StatusService {
 
     /** Returns the fragment replicas of one node. */
     public CompletableFuture<List<FragmentStatus>> fetchFragmentStatuses(String node) {
-        return endpoint.rpc().call(node, GET_NODE_REPORT, new ReportRequest(0), NodeProbe.TIMEOUT_NANOS).thenApply(NodeReport::fragments);
+        return endpoint.rpc()
+                .call(node, GET_NODE_REPORT, new ReportRequest(0), NodeProbe.TIMEOUT_NANOS)
+                .thenApply(NodeReport::fragments);
     }
 
     private NodeReport createReport(ReportRequest request) {

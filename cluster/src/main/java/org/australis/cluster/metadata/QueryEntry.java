@@ -38,11 +38,13 @@ public record QueryEntry(
 
     /** Returns this query with other replicas for one fragment. */
     public QueryEntry replaceReplicas(int stage, int partition, List<String> replicas) {
-        List<List<String>> replicasByPartition = new ArrayList<>(stages.get(stage).replicasByPartition());
+        List<List<String>> replicasByPartition =
+                new ArrayList<>(stages.get(stage).replicasByPartition());
         replicasByPartition.set(partition, replicas);
         List<StageAssignment> nextStages = new ArrayList<>(stages);
         nextStages.set(stage, new StageAssignment(stages.get(stage).deadlineNanos(), replicasByPartition));
-        return new QueryEntry(id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, scans, nextStages);
+        return new QueryEntry(
+                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, scans, nextStages);
     }
 
     /** Returns the replicas of the last stage. */

@@ -1,6 +1,7 @@
 package org.australis.cluster.metadata;
 
 import org.australis.cluster.catalog.CatalogKind;
+
 /** A fragment that has an extra replica on {@code newNode}, until that one has caught up and {@code oldNode} is evicted. */
 public record ReplacementEntry(String query, long queryId, int stage, int partition, String oldNode, String newNode) {
     public static final CatalogKind<ReplacementEntry> KIND = new CatalogKind<>("replacement", ReplacementEntry.class);

@@ -12,7 +12,6 @@ import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.RegionLatencyEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.admin.HedgedCall;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +52,9 @@ public final class LatencyMonitor {
         }
     }
 
-
     private void runRound() {
-CompletableFuture<Boolean> round = probe.isRegionMonitor().thenCompose(monitoring -> !monitoring
+        CompletableFuture<Boolean> round = probe.isRegionMonitor()
+                .thenCompose(monitoring -> !monitoring
                         ? CompletableFuture.completedFuture(true)
                         : Futures.collectAll(regions.stream()
                                         .map(this::measureRegion)
@@ -85,10 +84,16 @@ CompletableFuture<Boolean> round = probe.isRegionMonitor().thenCompose(monitorin
         if (targets.remove(endpoint.name())) {
             targets.addLast(endpoint.name());
         }
-return HedgedCall.start(endpoint.scheduler(), targets, Timestamps.SECOND, SEARCH_TIMEOUT_NANOS, node -> probe.sendPing(node).thenApply(response -> node))
-.thenCompose(node -> sampleRoundTrips(node, SAMPLE_COUNT, Long.MAX_VALUE)).thenApply(Optional::of).exceptionally(error -> Optional.empty());
+        return HedgedCall.start(
+                        endpoint.scheduler(),
+                        targets,
+                        Timestamps.SECOND,
+                        SEARCH_TIMEOUT_NANOS,
+                        node -> probe.sendPing(node).thenApply(response -> node))
+                .thenCompose(node -> sampleRoundTrips(node, SAMPLE_COUNT, Long.MAX_VALUE))
+                .thenApply(Optional::of)
+                .exceptionally(error -> Optional.empty());
     }
-
 
     private CompletableFuture<Long> sampleRoundTrips(String node, int remainingCount, long minNanos) {
         if (remainingCount == 0) {
@@ -99,7 +104,6 @@ return HedgedCall.start(endpoint.scheduler(), targets, Timestamps.SECOND, SEARCH
                 .thenCompose(response -> sampleRoundTrips(
                         node, remainingCount - 1, Math.min(minNanos, endpoint.monotonicNanos() - startNanos)));
     }
-
 
     private CompletableFuture<Boolean> recordMeasurements(List<Optional<Long>> measurements) {
         Map<String, Long> recorded = findRecordedRoundTrips();

@@ -1,13 +1,14 @@
 package org.australis.cluster.placement;
 
-import org.australis.protocol.admin.AdminMethods;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
 import java.util.List;
 import java.util.Set;
-import org.australis.core.time.Timestamps;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.Futures;
+
 /** Finds out which nodes answer. */
 public final class NodeProbe {
     /** Enough to open a connection and make a call across the longest link. */
@@ -23,7 +24,9 @@ public final class NodeProbe {
 
     /** Returns the nodes that may monitor a region, in order of precedence. */
     public List<String> listMonitorCandidates(String region) {
-        return endpoint.config().listNodeNames(region).stream().limit(MAX_MONITOR_CANDIDATE_COUNT).toList();
+        return endpoint.config().listNodeNames(region).stream()
+                .limit(MAX_MONITOR_CANDIDATE_COUNT)
+                .toList();
     }
 
     public boolean isMonitorCandidate() {
@@ -34,13 +37,15 @@ public final class NodeProbe {
     public CompletableFuture<Boolean> isRegionMonitor() {
         List<String> candidates = listMonitorCandidates(endpoint.region());
         List<String> predecessors = candidates.subList(0, candidates.indexOf(endpoint.name()));
-        return findUnreachableNodes(predecessors).thenApply(unreachableNodes -> unreachableNodes.size() == predecessors.size());
+        return findUnreachableNodes(predecessors)
+                .thenApply(unreachableNodes -> unreachableNodes.size() == predecessors.size());
     }
 
     public CompletableFuture<Set<String>> findUnreachableNodes(List<String> nodeNames) {
         Set<String> unreachableNodes = new TreeSet<>();
         return Futures.collectAll(nodeNames.stream()
-                        .map(node -> sendPing(node).handle((response, error) -> error != null && unreachableNodes.add(node)))
+                        .map(node ->
+                                sendPing(node).handle((response, error) -> error != null && unreachableNodes.add(node)))
                         .toList())
                 .thenApply(results -> unreachableNodes);
     }

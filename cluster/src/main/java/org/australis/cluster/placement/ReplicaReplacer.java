@@ -1,22 +1,22 @@
 package org.australis.cluster.placement;
 
-import org.australis.cluster.catalog.Catalog;
-import org.australis.cluster.catalog.CatalogSnapshot;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
-import java.util.function.Function;
-import org.australis.protocol.admin.Futures;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.australis.cluster.metadata.ReplacementEntry;
 import java.util.Set;
-import org.australis.core.time.Timestamps;
-import org.australis.cluster.catalog.Transaction;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.ReplacementEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the fragment replicas of nodes that stay unreachable. A region's monitor watches only the nodes of its own
@@ -36,7 +36,10 @@ public final class ReplicaReplacer {
     private List<FragmentStatus> previousStatuses = List.of();
 
     /** {@code statusFetcher} returns the fragments of a node. */
-    public ReplicaReplacer(Endpoint endpoint, Catalog catalog, Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+    public ReplicaReplacer(
+            Endpoint endpoint,
+            Catalog catalog,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.probe = new NodeProbe(endpoint);
@@ -51,10 +54,16 @@ public final class ReplicaReplacer {
     }
 
     private void scheduleRound() {
-        endpoint.scheduler().schedule(PERIOD_NANOS, () -> Futures.addCallbacks(runRound(), changed -> scheduleRound(), error -> {
-            LOG.warn("cannot replace the replicas of {}: {}", unreachableSinceByNode.keySet(), error.getMessage());
-            scheduleRound();
-        }));
+        endpoint.scheduler()
+                .schedule(
+                        PERIOD_NANOS,
+                        () -> Futures.addCallbacks(runRound(), changed -> scheduleRound(), error -> {
+                            LOG.warn(
+                                    "cannot replace the replicas of {}: {}",
+                                    unreachableSinceByNode.keySet(),
+                                    error.getMessage());
+                            scheduleRound();
+                        }));
     }
 
     private CompletableFuture<Boolean> runRound() {
@@ -79,23 +88,33 @@ public final class ReplicaReplacer {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         ReplacementPlanner planner = new ReplacementPlanner(snapshot, regionNodes, unreachableNodes, lostNodes);
         List<ReplacementEntry> replacements = planner.listReplacements();
-        return fetchStatuses(replacements.stream().flatMap(entry -> planner.listReplicas(entry).stream()).distinct().toList()).thenCompose(statuses -> {
-            replacements.forEach(entry -> planner.advanceReplacement(entry, statuses, previousStatuses));
-            previousStatuses = statuses;
-            if (!lostNodes.isEmpty()) {
-                planner.startReplacements(new NodeLoads(endpoint.config(), snapshot));
-            }
-            Transaction transaction = planner.createTransaction();
-            if (transaction == null) {
-                return CompletableFuture.completedFuture(false);
-            }
-            LOG.info("changing fragment replicas because {} are unreachable: {}", unreachableNodes, transaction.expectedVersions().keySet());
-            return catalog.submit(transaction);
-        });
+        return fetchStatuses(replacements.stream()
+                        .flatMap(entry -> planner.listReplicas(entry).stream())
+                        .distinct()
+                        .toList())
+                .thenCompose(statuses -> {
+                    replacements.forEach(entry -> planner.advanceReplacement(entry, statuses, previousStatuses));
+                    previousStatuses = statuses;
+                    if (!lostNodes.isEmpty()) {
+                        planner.startReplacements(new NodeLoads(endpoint.config(), snapshot));
+                    }
+                    Transaction transaction = planner.createTransaction();
+                    if (transaction == null) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    LOG.info(
+                            "changing fragment replicas because {} are unreachable: {}",
+                            unreachableNodes,
+                            transaction.expectedVersions().keySet());
+                    return catalog.submit(transaction);
+                });
     }
 
     private CompletableFuture<List<FragmentStatus>> fetchStatuses(List<String> nodes) {
-        return Futures.collectAll(nodes.stream().map(node -> statusFetcher.apply(node).exceptionally(error -> List.of())).toList())
-                .thenApply(statusesByNode -> statusesByNode.stream().flatMap(List::stream).toList());
+        return Futures.collectAll(nodes.stream()
+                        .map(node -> statusFetcher.apply(node).exceptionally(error -> List.of()))
+                        .toList())
+                .thenApply(statusesByNode ->
+                        statusesByNode.stream().flatMap(List::stream).toList());
     }
 }

@@ -1,19 +1,20 @@
 package org.australis.cluster.admin;
 
-import org.australis.client.admin.AdminClient;
-import org.australis.cluster.ClusterNode;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import org.australis.testkit.SimulatedWorld;
 import static org.australis.cluster.catalog.RingCluster.SECOND;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.client.admin.AdminClient;
+import org.australis.cluster.ClusterNode;
 import org.australis.cluster.catalog.RingCluster;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.testkit.SimulatedWorld;
 
 /** Whole nodes on a ring, and a client in the last region. */
 final class AdminFixture {
-    static final String CREATE_TABLE = "CREATE TABLE events (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, site INT, snr DOUBLE)"
-            + " WITH (time_column = 'ts', stream_column = 'stream_id', site_column = 'site');";
+    static final String CREATE_TABLE =
+            "CREATE TABLE events (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, site INT, snr DOUBLE)"
+                    + " WITH (time_column = 'ts', stream_column = 'stream_id', site_column = 'site');";
 
     final RingCluster ring;
     final SimulatedWorld world;

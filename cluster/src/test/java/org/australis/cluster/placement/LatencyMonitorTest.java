@@ -1,13 +1,16 @@
 package org.australis.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.australis.protocol.admin.AdminMethods;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import org.australis.cluster.metadata.RegionLatencyEntry;
-import org.junit.jupiter.api.Test;
 import static org.australis.cluster.catalog.RingCluster.SECOND;
 import static org.australis.core.time.Timestamps.MILLISECOND;
+
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.InMemoryCatalog;
+import org.australis.cluster.catalog.RingCluster;
+import org.australis.cluster.metadata.RegionLatencyEntry;
+import org.australis.protocol.admin.AdminMethods;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class LatencyMonitorTest {
     private final RingCluster ring = new RingCluster(1, 12, 3);
@@ -16,7 +19,10 @@ class LatencyMonitorTest {
     @BeforeEach
     void startCluster() {
         ring.startNodes(endpoint -> {
-            endpoint.rpc().register(AdminMethods.PING, ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+            endpoint.rpc()
+                    .register(
+                            AdminMethods.PING,
+                            ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
             new LatencyMonitor(endpoint, catalog.createView(endpoint.scheduler(), 0)).start();
         });
     }
@@ -28,7 +34,9 @@ class LatencyMonitorTest {
         assertThat(catalog.getSnapshot().list(RegionLatencyEntry.KIND)).hasSize(12);
         assertThat(getTopology().isMeasured()).isTrue();
         assertThat(getTopology().getRoundTripNanos("r01", "r07")).isBetween(250 * MILLISECOND, 275 * MILLISECOND);
-        assertThat(getTopology().listRegionsByDistance("r03").subList(0, 3)).startsWith("r03").contains("r02", "r04");
+        assertThat(getTopology().listRegionsByDistance("r03").subList(0, 3))
+                .startsWith("r03")
+                .contains("r02", "r04");
         long version = catalog.getSnapshot().getVersion();
         ring.world.runFor(600 * SECOND);
         assertThat(catalog.getSnapshot().getVersion()).isEqualTo(version);

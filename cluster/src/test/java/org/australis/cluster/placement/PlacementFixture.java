@@ -1,26 +1,28 @@
 package org.australis.cluster.placement;
 
 import java.util.ArrayList;
-import org.australis.core.config.ClusterConfig;
-import org.australis.core.schema.DataType;
-import org.australis.engine.plan.Expression;
-import org.australis.core.schema.Field;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.australis.engine.plan.PlanNode;
-import org.australis.sql.statement.QueryOptions;
-import org.australis.engine.plan.QueryPlan;
-import org.australis.cluster.metadata.RegionLatencyEntry;
-import org.australis.core.schema.Schema;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.australis.cluster.catalog.InMemoryCatalog;
+import org.australis.cluster.catalog.RingCluster;
+import org.australis.cluster.metadata.RegionLatencyEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.QueryPlan.StageInput;
+import org.australis.sql.statement.QueryOptions;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
-import org.australis.core.schema.TableDefinition;
-import org.australis.cluster.metadata.TableEntry;
-import java.util.TreeMap;
-import org.australis.engine.plan.QueryPlan.StageInput;
+import org.jspecify.annotations.Nullable;
 
 /** A catalog with ring latencies and a table that has one site per region. Site n is in the region with index n. */
 final class PlacementFixture {
@@ -38,24 +40,37 @@ final class PlacementFixture {
             for (int second = 0; second < regionCount; second++) {
                 roundTrips.put(regions.get(second), RingCluster.getRoundTripNanos(first, second, regionCount));
             }
-            catalog.put(RegionLatencyEntry.KIND, regions.get(first), new RegionLatencyEntry(regions.get(first), roundTrips));
+            catalog.put(
+                    RegionLatencyEntry.KIND,
+                    regions.get(first),
+                    new RegionLatencyEntry(regions.get(first), roundTrips));
             streams.add(new TableEntry.Stream("s" + first, Integer.toString(first), regions.get(first), 0, 0));
         }
-        catalog.put(TableEntry.KIND, "t", new TableEntry(new TableDefinition("t", SCHEMA, false, 0, -1, 1, Map.of()), 0, streams));
+        catalog.put(
+                TableEntry.KIND,
+                "t",
+                new TableEntry(new TableDefinition("t", SCHEMA, false, 0, -1, 1, Map.of()), 0, streams));
     }
 
     /** Returns a scan followed by a line of stages. */
     static QueryPlan createPlan(int stageCount, int partitionCount, @Nullable Expression streamPredicate) {
         PlanNode root = new PlanNode.Input(0, SCHEMA);
         List<QueryPlan.Stage> stages = IntStream.range(0, stageCount)
-                .mapToObj(index -> new QueryPlan.Stage(List.of(new StageInput(index == 0, Math.max(0, index - 1))), root,
-                        index == stageCount - 1 ? 1 : partitionCount, 0, List.of()))
+                .mapToObj(index -> new QueryPlan.Stage(
+                        List.of(new StageInput(index == 0, Math.max(0, index - 1))),
+                        root,
+                        index == stageCount - 1 ? 1 : partitionCount,
+                        0,
+                        List.of()))
                 .toList();
-        return new QueryPlan(SCHEMA, List.of(new QueryPlan.Scan("t", streamPredicate, root, 0, List.of())), stages, List.of());
+        return new QueryPlan(
+                SCHEMA, List.of(new QueryPlan.Scan("t", streamPredicate, root, 0, List.of())), stages, List.of());
     }
 
     static QueryOptions parseOptions(String options) {
-        return ((Statement.CreateQuery) StatementParser.parseScript("CREATE QUERY q WITH (" + options + ") AS SELECT 1").getFirst()).options();
+        return ((Statement.CreateQuery) StatementParser.parseScript("CREATE QUERY q WITH (" + options + ") AS SELECT 1")
+                        .getFirst())
+                .options();
     }
 
     QueryPlacer createPlacer(String... unreachableNodes) {
@@ -63,6 +78,9 @@ final class PlacementFixture {
     }
 
     QueryPlacer.Assignment placeQuery(QueryPlacer placer, QueryPlan plan, String options) {
-        return placer.placeQuery(plan, parseOptions(options), List.of(ScanStreams.resolve(plan.scans().getFirst(), catalog.getSnapshot())));
+        return placer.placeQuery(
+                plan,
+                parseOptions(options),
+                List.of(ScanStreams.resolve(plan.scans().getFirst(), catalog.getSnapshot())));
     }
 }

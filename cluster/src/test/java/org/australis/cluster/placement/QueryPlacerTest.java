@@ -1,33 +1,36 @@
 package org.australis.cluster.placement;
 
-import org.australis.core.schema.DataType;
-import org.australis.engine.plan.Expression;
-import org.australis.engine.plan.ScalarFunction;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Collections;
-import org.australis.core.value.Durations;
-import java.util.function.Function;
-import java.util.List;
-import java.util.Map;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.PartitionId;
-import org.australis.cluster.metadata.QueryEntry;
-import org.australis.engine.plan.QueryPlan;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.australis.cluster.placement.PlacementFixture.createPlan;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.placement.QueryPlacer.Assignment;
+import org.australis.core.schema.DataType;
+import org.australis.core.value.Durations;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.ScalarFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryPlacerTest {
     /** Selects the one stream of region r05. */
-    private static final Expression SITE_PREDICATE = new Expression.Call(ScalarFunction.EQUAL, List.of(new Expression.ColumnReference(1, DataType.INT), new Expression.Literal("4", DataType.INT)), DataType.BOOLEAN);
+    private static final Expression SITE_PREDICATE = new Expression.Call(
+            ScalarFunction.EQUAL,
+            List.of(new Expression.ColumnReference(1, DataType.INT), new Expression.Literal("4", DataType.INT)),
+            DataType.BOOLEAN);
 
     private final PlacementFixture ring = new PlacementFixture(12, 3);
 
@@ -36,14 +39,17 @@ class QueryPlacerTest {
     void replicasOfEveryStageAreOppositeAndChainsShareNoRegion(String placement, int stageCount) {
         QueryPlacer placer = ring.createPlacer();
         for (int query = 0; query < 30; query++) {
-            Assignment assignment = ring.placeQuery(placer, createPlan(stageCount, 1, null), "placement = '" + placement + "'");
+            Assignment assignment =
+                    ring.placeQuery(placer, createPlan(stageCount, 1, null), "placement = '" + placement + "'");
             List<Integer> firstRegions = listRegionIndexes(assignment, 0);
             List<Integer> secondRegions = listRegionIndexes(assignment, 1);
             assertThat(firstRegions).doesNotContainAnyElementsOf(secondRegions);
             for (int stage = 0; stage < stageCount; stage++) {
-                assertThat(Math.abs(firstRegions.get(stage) - secondRegions.get(stage))).isEqualTo(6);
+                assertThat(Math.abs(firstRegions.get(stage) - secondRegions.get(stage)))
+                        .isEqualTo(6);
                 if (placement.equals("scattered") && stage > 0) {
-                    assertThat(Math.floorMod(firstRegions.get(stage) - firstRegions.get(stage - 1), 12)).isIn(1, 2, 3, 9, 10, 11);
+                    assertThat(Math.floorMod(firstRegions.get(stage) - firstRegions.get(stage - 1), 12))
+                            .isIn(1, 2, 3, 9, 10, 11);
                 }
             }
             if (!placement.equals("fused")) {
@@ -58,9 +64,11 @@ class QueryPlacerTest {
         Assignment assignment = ring.placeQuery(ring.createPlacer(), createPlan(8, 1, null), "placement = 'staged'");
         // One way across the ring is 125 ms, or 138 ms with jitter.
         for (int stage = 0; stage < 8; stage++) {
-            assertThat(assignment.stages().get(stage).deadlineNanos()).isEqualTo((3000 - 300 - 138 - (7 - stage) * (138 + 40)) * MILLISECOND);
+            assertThat(assignment.stages().get(stage).deadlineNanos())
+                    .isEqualTo((3000 - 300 - 138 - (7 - stage) * (138 + 40)) * MILLISECOND);
         }
-        assertThat(assignment.scans().getFirst().deadlineNanos()).isEqualTo((3000 - 300 - 138 - 8 * (138 + 40)) * MILLISECOND);
+        assertThat(assignment.scans().getFirst().deadlineNanos())
+                .isEqualTo((3000 - 300 - 138 - 8 * (138 + 40)) * MILLISECOND);
     }
 
     @Test
@@ -80,31 +88,43 @@ class QueryPlacerTest {
     @CsvSource({"1, false", "1, true", "8, false", "8, true"})
     void refusalNamesTheSmallestFeasibleBound(int stageCount, boolean regional) {
         QueryPlan plan = createPlan(stageCount, 1, regional ? SITE_PREDICATE : null);
-        Function<Long, Assignment> placeWithBound = millis -> ring.placeQuery(ring.createPlacer(), plan, "placement = 'staged', max_delay = '" + millis + "ms'");
+        Function<Long, Assignment> placeWithBound = millis ->
+                ring.placeQuery(ring.createPlacer(), plan, "placement = 'staged', max_delay = '" + millis + "ms'");
         String message = catchThrowable(() -> placeWithBound.apply(100L)).getMessage();
         long smallestMillis = Durations.parseDuration(message.replaceAll(".*can meet is '(.*)'", "$1")) / MILLISECOND;
-        assertThat(placeWithBound.apply(smallestMillis).scans().getFirst().deadlineNanos()).isGreaterThan(150 * MILLISECOND);
+        assertThat(placeWithBound.apply(smallestMillis).scans().getFirst().deadlineNanos())
+                .isGreaterThan(150 * MILLISECOND);
         assertThatThrownBy(() -> placeWithBound.apply(smallestMillis - 10)).hasMessageContaining("smallest max_delay");
     }
 
     @Test
     void regionsOptionFixesTheChains() {
-        Assignment assignment = ring.placeQuery(ring.createPlacer(), createPlan(2, 1, null), "regions = 'r02, r03', replicas = 3");
+        Assignment assignment =
+                ring.placeQuery(ring.createPlacer(), createPlan(2, 1, null), "regions = 'r02, r03', replicas = 3");
         assertThat(listRegionIndexes(assignment, 0)).containsOnly(1);
         assertThat(listRegionIndexes(assignment, 1)).containsOnly(2);
         assertThat(listRegionIndexes(assignment, 2)).isSubsetOf(7, 8);
-        assertThatThrownBy(() -> ring.placeQuery(ring.createPlacer(), createPlan(1, 1, null), "regions = 'mars'")).hasMessageContaining("'mars'");
+        assertThatThrownBy(() -> ring.placeQuery(ring.createPlacer(), createPlan(1, 1, null), "regions = 'mars'"))
+                .hasMessageContaining("'mars'");
     }
 
     @ParameterizedTest
     @CsvSource({"1, 1, 1", "1, 3, 1", "2, 1, 2", "3, 1, 2", "3, 3, 2"})
-    void smallClusterUsesDifferentNodesAndRegionsWhereItCan(int regionCount, int nodesPerRegion, int expectedRegionCount) {
+    void smallClusterUsesDifferentNodesAndRegionsWhereItCan(
+            int regionCount, int nodesPerRegion, int expectedRegionCount) {
         PlacementFixture small = new PlacementFixture(regionCount, nodesPerRegion);
         for (String placement : List.of("fused", "staged", "scattered")) {
-            for (QueryEntry.StageAssignment stage : small.placeQuery(small.createPlacer(), createPlan(8, 2, null), "placement = '" + placement + "'").stages()) {
+            for (QueryEntry.StageAssignment stage : small.placeQuery(
+                            small.createPlacer(), createPlan(8, 2, null), "placement = '" + placement + "'")
+                    .stages()) {
                 for (List<String> replicas : stage.replicasByPartition()) {
-                    assertThat(replicas).hasSize(Math.min(2, regionCount * nodesPerRegion)).doesNotHaveDuplicates();
-                    assertThat(replicas.stream().map(node -> small.config.getNode(node).region()).distinct()).hasSize(expectedRegionCount);
+                    assertThat(replicas)
+                            .hasSize(Math.min(2, regionCount * nodesPerRegion))
+                            .doesNotHaveDuplicates();
+                    assertThat(replicas.stream()
+                                    .map(node -> small.config.getNode(node).region())
+                                    .distinct())
+                            .hasSize(expectedRegionCount);
                 }
             }
         }
@@ -118,29 +138,47 @@ class QueryPlacerTest {
         Map<String, Integer> loadsByNode = new TreeMap<>();
         for (int query = 0; query < 200; query++) {
             boolean staged = query >= 170;
-            Assignment assignment = fixture.placeQuery(placer, createPlan(staged ? 8 : 1, 1, null), staged ? "placement = 'staged'" : "replicas = 2");
+            Assignment assignment = fixture.placeQuery(
+                    placer, createPlan(staged ? 8 : 1, 1, null), staged ? "placement = 'staged'" : "replicas = 2");
             for (int stage = 0; stage < assignment.stages().size(); stage++) {
                 int load = stage == 0 ? 4 : 1;
-                assignment.stages().get(stage).replicasByPartition().getFirst().forEach(node -> loadsByNode.merge(node, load, Integer::sum));
+                assignment
+                        .stages()
+                        .get(stage)
+                        .replicasByPartition()
+                        .getFirst()
+                        .forEach(node -> loadsByNode.merge(node, load, Integer::sum));
             }
         }
         assertThat(loadsByNode).hasSize(12 * nodesPerRegion);
-        assertThat(Collections.max(loadsByNode.values()) - Collections.min(loadsByNode.values())).isLessThanOrEqualTo(8);
+        assertThat(Collections.max(loadsByNode.values()) - Collections.min(loadsByNode.values()))
+                .isLessThanOrEqualTo(8);
     }
 
     @Test
     void ingestMembersAndUnreachableNodesAreAvoided() {
         PartitionId id = new PartitionId("t", "r02");
-        ring.catalog.put(PartitionEntry.KIND, id.toString(), new PartitionEntry(id, 1, List.of("r02-n01", "r02-n02", "r04-n01")));
-        Assignment assignment = ring.placeQuery(ring.createPlacer("r04-n02"), createPlan(1, 1, null), "regions = 'r02, r04'");
-        assertThat(assignment.stages().getFirst().replicasByPartition().getFirst()).containsExactly("r02-n03", "r04-n03");
+        ring.catalog.put(
+                PartitionEntry.KIND,
+                id.toString(),
+                new PartitionEntry(id, 1, List.of("r02-n01", "r02-n02", "r04-n01")));
+        Assignment assignment =
+                ring.placeQuery(ring.createPlacer("r04-n02"), createPlan(1, 1, null), "regions = 'r02, r04'");
+        assertThat(assignment.stages().getFirst().replicasByPartition().getFirst())
+                .containsExactly("r02-n03", "r04-n03");
     }
 
     private static List<String> listNodes(Assignment assignment, int chain) {
-        return assignment.stages().stream().map(stage -> stage.replicasByPartition().getFirst().get(chain)).toList();
+        return assignment.stages().stream()
+                .map(stage -> stage.replicasByPartition().getFirst().get(chain))
+                .toList();
     }
 
     private List<Integer> listRegionIndexes(Assignment assignment, int chain) {
-        return listNodes(assignment, chain).stream().map(node -> ring.config.listRegions().indexOf(ring.config.getNode(node).region())).toList();
+        return listNodes(assignment, chain).stream()
+                .map(node -> ring.config
+                        .listRegions()
+                        .indexOf(ring.config.getNode(node).region()))
+                .toList();
     }
 }

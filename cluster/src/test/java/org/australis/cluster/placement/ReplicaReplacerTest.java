@@ -1,20 +1,22 @@
 package org.australis.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.australis.protocol.admin.AdminMethods;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.feed.FeedState;
-import java.util.List;
-import java.util.Map;
-import org.australis.cluster.metadata.QueryEntry;
-import org.australis.cluster.metadata.ReplacementEntry;
-import org.junit.jupiter.api.Test;
-import org.australis.core.time.Timestamps;
-import java.util.TreeMap;
 import static org.australis.cluster.catalog.RingCluster.SECOND;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.InMemoryCatalog;
+import org.australis.cluster.catalog.RingCluster;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.ReplacementEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.feed.FeedState;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class ReplicaReplacerTest {
     private static final String LOST_NODE = "r01-n01";
@@ -27,11 +29,26 @@ class ReplicaReplacerTest {
 
     @BeforeEach
     void startCluster() {
-        catalog.put(QueryEntry.KIND, "q", new QueryEntry(1, "q", "", PlacementFixture.createPlan(1, 1, null), List.of(), 0, SECOND, Timestamps.END, false,
-                List.of(new QueryEntry.ScanAssignment(SECOND, Long.MAX_VALUE)),
-                List.of(new QueryEntry.StageAssignment(SECOND, List.of(List.of(LOST_NODE, SURVIVOR))))));
+        catalog.put(
+                QueryEntry.KIND,
+                "q",
+                new QueryEntry(
+                        1,
+                        "q",
+                        "",
+                        PlacementFixture.createPlan(1, 1, null),
+                        List.of(),
+                        0,
+                        SECOND,
+                        Timestamps.END,
+                        false,
+                        List.of(new QueryEntry.ScanAssignment(SECOND, Long.MAX_VALUE)),
+                        List.of(new QueryEntry.StageAssignment(SECOND, List.of(List.of(LOST_NODE, SURVIVOR))))));
         ring.startNodes(endpoint -> {
-            endpoint.rpc().register(AdminMethods.PING, ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+            endpoint.rpc()
+                    .register(
+                            AdminMethods.PING,
+                            ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
             new ReplicaReplacer(endpoint, catalog.createView(endpoint.scheduler(), 0), this::fetchStatuses).start();
         });
     }
@@ -77,7 +94,10 @@ class ReplicaReplacerTest {
 
     private CompletableFuture<List<FragmentStatus>> fetchStatuses(String node) {
         Long frontier = frontiersByNode.get(node);
-        return CompletableFuture.completedFuture(frontier == null ? List.of()
-                : List.of(new FragmentStatus(1, 0, 0, node, FeedState.STABLE, frontier, frontier, List.of(), 0, 0, "")));
+        return CompletableFuture.completedFuture(
+                frontier == null
+                        ? List.of()
+                        : List.of(new FragmentStatus(
+                                1, 0, 0, node, FeedState.STABLE, frontier, frontier, List.of(), 0, 0, "")));
     }
 }
