@@ -24,6 +24,7 @@ public final class Json {
             .annotationIntrospector(new SealedTypeIntrospector())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(MapperFeature.AUTO_DETECT_IS_GETTERS)
+            .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
             .build();
