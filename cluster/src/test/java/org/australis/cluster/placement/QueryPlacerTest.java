@@ -60,15 +60,13 @@ class QueryPlacerTest {
     }
 
     @Test
-    void deadlinesRiseAlongTheChain() {
-        Assignment assignment = ring.placeQuery(ring.createPlacer(), createPlan(8, 1, null), "placement = 'staged'");
-        // One way across the ring is 125 ms, or 138 ms with jitter.
-        for (int stage = 0; stage < 8; stage++) {
-            assertThat(assignment.stages().get(stage).deadlineNanos())
-                    .isEqualTo((3000 - 300 - 138 - (7 - stage) * (138 + 40)) * MILLISECOND);
-        }
-        assertThat(assignment.scans().getFirst().deadlineNanos())
-                .isEqualTo((3000 - 300 - 138 - 8 * (138 + 40)) * MILLISECOND);
+    void deadlinesRiseAlongTheChainByTheWorstOneWayDelay() {
+        Assignment assignment = ring.placeQuery(ring.createPlacer(), createPlan(4, 1, null), "placement = 'staged'");
+        // Three stages fill a region. With jitter, one way is 138 ms to the opposite region and 113 ms to its
+        // neighbour.
+        assertThat(assignment.stages().stream().map(stage -> stage.deadlineNanos() / MILLISECOND))
+                .containsExactly(2562L - 153 - 2 * 178, 2562L - 153 - 178, 2562L - 153, 3000L - 300 - 138);
+        assertThat(assignment.scans().getFirst().deadlineNanos()).isEqualTo((2562 - 153 - 3 * 178) * MILLISECOND);
     }
 
     @Test
