@@ -1,5 +1,9 @@
 package org.australis.cli;
 
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -9,7 +13,15 @@ import picocli.CommandLine.ScopeType;
         name = "australis",
         description = "Replicated continuous SQL that answers through failures and corrects itself.",
         footer = "%nIn a checkout, './australis test' runs every check that CI runs.",
-        subcommands = {DemoCommand.class, ClusterCommand.class, BenchCommand.class})
+        subcommands = {
+            SqlCommand.class,
+            SubscribeCommand.class,
+            StatusCommand.class,
+            NodeCommand.class,
+            DemoCommand.class,
+            ClusterCommand.class,
+            BenchCommand.class
+        })
 public final class Main {
     @CommandLine.Option(
             names = {"-h", "--help"},
@@ -19,7 +31,12 @@ public final class Main {
     boolean helpRequested;
 
     public static void main(String[] arguments) {
-        CommandLine commandLine = createCommandLine();
+        if (System.getenv("AUSTRALIS_DEBUG") == null) {
+            System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "error");
+        }
+        // Unlike System.out, this writer is UTF-8 in every locale, and its checkError detects a closed pipe.
+        PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+        CommandLine commandLine = createCommandLine().setOut(output);
         int exitCode = commandLine.execute(arguments);
         commandLine.getOut().flush();
         System.exit(exitCode);

@@ -34,6 +34,7 @@ public final class NodeMain {
         properties.putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
         properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         properties.putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
+        properties.putIfAbsent("org.slf4j.simpleLogger.log.org.australis", "info");
         Logger logger = LoggerFactory.getLogger(NodeMain.class);
         int exitCode = 1;
         try {

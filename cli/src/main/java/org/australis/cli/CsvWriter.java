@@ -1,0 +1,56 @@
+package org.australis.cli;
+
+import com.fasterxml.jackson.dataformat.csv.CsvFactory;
+import com.fasterxml.jackson.dataformat.csv.CsvGenerator;
+import java.io.Flushable;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.Schema;
+import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Writes RFC 4180 records. NULL is an empty field, and an empty string is a quoted one. */
+final class CsvWriter implements Flushable {
+    /** Text that a spreadsheet would evaluate. Signed numbers and coordinates, such as -00:12:34, are not matched. */
+    private static final Pattern FORMULA = Pattern.compile("\\s*(?:[=@]|[+-].*[(|!=])", Pattern.DOTALL);
+
+    private final CsvGenerator generator;
+
+    CsvWriter(Writer output) throws IOException {
+        generator = new CsvFactory()
+                .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
+                .enable(CsvGenerator.Feature.ALWAYS_QUOTE_EMPTY_STRINGS)
+                .createGenerator(output);
+    }
+
+    /** Returns the fields of one row of a batch. */
+    static List<@Nullable String> formatRow(Schema schema, Batch rows, int row) {
+        List<@Nullable String> fields = new ArrayList<>();
+        for (int column = 0; column < schema.size(); column++) {
+            fields.add(Values.formatText(rows.getColumn(column), row, schema.getType(column)));
+        }
+        return fields;
+    }
+
+    /** Writes a record. A field that would be a formula gets a leading apostrophe, so that it stays text. */
+    void writeRecord(List<? extends @Nullable String> fields) throws IOException {
+        generator.writeStartArray();
+        for (String field : fields) {
+            if (field == null) {
+                generator.writeRawValue("");
+            } else {
+                generator.writeString(FORMULA.matcher(field).lookingAt() ? "'" + field : field);
+            }
+        }
+        generator.writeEndArray();
+    }
+
+    @Override
+    public void flush() throws IOException {
+        generator.flush();
+    }
+}

@@ -1,0 +1,94 @@
+package org.australis.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.australis.client.AustralisClient;
+import org.australis.core.AustralisException;
+import org.australis.core.wire.Json;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Runs statements on a cluster and prints their results. */
+@Command(name = "sql", description = "Run SQL statements in order, up to the first error.")
+final class SqlCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Mixin
+    ClientOptions cluster = new ClientOptions();
+
+    @ArgGroup(multiplicity = "1")
+    Script script = new Script();
+
+    @Option(names = "--json", description = "Print the results as JSON, as POST /v1/sql does.")
+    boolean json;
+
+    /** Where the statements come from. */
+    static final class Script {
+        @Option(
+                names = {"-f", "--file"},
+                paramLabel = "FILE",
+                description = "A script, or - for standard input.")
+        @Nullable
+        Path file;
+
+        @Option(
+                names = {"-e", "--execute"},
+                paramLabel = "TEXT",
+                description = "The statements.")
+        String text = "";
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        String sql = script.file == null ? script.text : readScript(script.file);
+        List<StatementResult> results;
+        try (AustralisClient client = cluster.connect("client")) {
+            results = client.executeSql(sql);
+        }
+        PrintWriter output = spec.commandLine().getOut();
+        if (json) {
+            output.println(Json.MAPPER.writeValueAsString(new AdminMethods.SqlResponse(results)));
+            return 0;
+        }
+        for (StatementResult result : results) {
+            if (!result.message().isEmpty()) {
+                output.println(result.message());
+            }
+            if (!result.columns().isEmpty()) {
+                TextTable.printTable(output, result.columns(), result.rows());
+            }
+        }
+        return 0;
+    }
+
+    /** Reads a UTF-8 script from a file, or from standard input if its name is "-". */
+    static String readScript(Path file) throws IOException {
+        if (Files.isDirectory(file)) {
+            throw AustralisException.invalid(file + " is a directory; expected a SQL script");
+        }
+        byte[] bytes = file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(ByteBuffer.wrap(bytes))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            throw AustralisException.invalid(file + " is not valid UTF-8");
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package org.australis.cli;
+
+import java.io.PrintWriter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.ClusterStatus.NodeStatus;
+import org.australis.protocol.admin.ClusterStatus.QueryStatus;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.feed.MissingInput;
+
+/** Prints a status as tables. */
+final class StatusPrinter {
+    private static final int MAX_LISTED_SITE_COUNT = 8;
+
+    private final PrintWriter output;
+
+    StatusPrinter(PrintWriter output) {
+        this.output = output;
+    }
+
+    void printCluster(ClusterStatus status) {
+        output.println("Catalog: " + (status.catalogAvailable() ? "available" : "no majority is reachable"));
+        output.println();
+        TextTable.printTable(
+                output,
+                List.of("NODE", "REGION", "STATE", "HEAP", "URL"),
+                status.nodes().stream().map(StatusPrinter::formatNode).toList());
+        if (!status.streams().isEmpty()) {
+            output.println();
+            printStreams(status.streams());
+        }
+        if (!status.queries().isEmpty()) {
+            output.println();
+            printQueries(status.queries());
+        }
+    }
+
+    void printQueryDetails(ClusterStatus status) {
+        printQueries(status.queries());
+        output.println();
+        TextTable.printTable(
+                output,
+                List.of("STAGE", "PARTITION", "NODE", "STATE", "STABLE", "LIVE", "STATE SIZE", "ERRORS", "WAITING FOR"),
+                status.queries().stream()
+                        .flatMap(query -> query.fragments().stream())
+                        .map(StatusPrinter::formatFragment)
+                        .toList());
+    }
+
+    /** Says what is missing and why, on one line. */
+    static String describeMissing(List<MissingInput> missing) {
+        return missing.stream().map(StatusPrinter::describeMissingInput).collect(Collectors.joining("; "));
+    }
+
+    static String formatEnum(Enum<?> value) {
+        return value.name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A table can have thousands of streams, so those of one site and state share a line with their least frontiers. */
+    private void printStreams(List<StreamStatus> streams) {
+        Map<List<String>, List<StreamStatus>> groups = streams.stream()
+                .collect(Collectors.groupingBy(
+                        stream -> List.of(stream.table(), stream.region(), stream.site(), stream.state()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        TextTable.printTable(
+                output,
+                List.of("TABLE", "REGION", "SITE", "STREAMS", "STATE", "COMMITTED", "LIVE"),
+                groups.values().stream().map(StatusPrinter::formatStreams).toList());
+    }
+
+    private void printQueries(List<QueryStatus> queries) {
+        TextTable.printTable(
+                output,
+                List.of("QUERY", "STATE", "MAX DELAY", "STABLE", "LIVE", "WAITING FOR"),
+                queries.stream().map(StatusPrinter::formatQuery).toList());
+    }
+
+    private static List<String> formatNode(NodeStatus node) {
+        String state = !node.reachable() ? "unreachable" : node.ready() ? "ready" : "starting";
+        String heap = node.reachable() ? (node.heapUsedBytes() >> 20) + " MiB" : "";
+        return List.of(node.name(), node.region(), state, heap, node.url());
+    }
+
+    private static List<String> formatStreams(List<StreamStatus> streams) {
+        StreamStatus first = streams.getFirst();
+        return List.of(
+                first.table(),
+                first.region(),
+                first.site(),
+                streams.size() == 1 ? first.name() : streams.size() + " streams",
+                first.state(),
+                Timestamps.format(streams.stream()
+                        .mapToLong(StreamStatus::committedFrontier)
+                        .min()
+                        .orElseThrow()),
+                Timestamps.format(streams.stream()
+                        .mapToLong(StreamStatus::liveFrontier)
+                        .min()
+                        .orElseThrow()));
+    }
+
+    private static List<String> formatQuery(QueryStatus query) {
+        String reason = query.fragments().stream()
+                .filter(fragment -> !fragment.failure().isEmpty())
+                .map(StatusPrinter::describeFragmentWait)
+                .findFirst()
+                .orElseGet(() -> describeMissing(query.missing()));
+        return List.of(
+                query.name(),
+                formatEnum(query.state()),
+                Durations.formatDuration(query.maxDelayNanos()),
+                Timestamps.format(query.stableFrontier()),
+                Timestamps.format(query.liveFrontier()),
+                reason);
+    }
+
+    private static List<String> formatFragment(FragmentStatus fragment) {
+        return List.of(
+                String.valueOf(fragment.stage()),
+                String.valueOf(fragment.partition()),
+                fragment.node(),
+                formatEnum(fragment.state()),
+                Timestamps.format(fragment.stableFrontier()),
+                Timestamps.format(fragment.liveFrontier()),
+                Math.ceilDiv(fragment.stateBytes(), 1024) + " KiB",
+                String.valueOf(fragment.errorCount()),
+                describeFragmentWait(fragment));
+    }
+
+    private static String describeFragmentWait(FragmentStatus fragment) {
+        return fragment.failure().isEmpty() ? describeMissing(fragment.missing()) : "failed: " + fragment.failure();
+    }
+
+    private static String describeMissingInput(MissingInput input) {
+        String subject =
+                input.fragment().isEmpty() ? input.table() + " in " + input.region() : "fragment " + input.fragment();
+        List<String> sites = input.sites();
+        if (!sites.isEmpty()) {
+            int unlistedCount = Math.max(0, sites.size() - MAX_LISTED_SITE_COUNT);
+            subject += " (" + String.join(", ", sites.subList(0, sites.size() - unlistedCount))
+                    + (unlistedCount == 0 ? ")" : " and " + unlistedCount + " more)");
+        }
+        return subject + ": " + formatEnum(input.cause()) + " since " + Timestamps.format(input.since());
+    }
+}
