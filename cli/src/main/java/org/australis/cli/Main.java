@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
             SqlCommand.class,
             SubscribeCommand.class,
             StatusCommand.class,
+            InitCommand.class,
             NodeCommand.class,
             DemoCommand.class,
             ClusterCommand.class,

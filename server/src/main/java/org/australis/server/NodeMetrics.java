@@ -26,6 +26,10 @@ final class NodeMetrics {
         this.node = node;
     }
 
+    static long getHeapUsedBytes() {
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
+
     /** Returns the Prometheus text format. */
     byte[] formatMetrics() {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
@@ -38,7 +42,6 @@ final class NodeMetrics {
     }
 
     private List<MetricSnapshot> collectProcessMetrics() {
-        Runtime runtime = Runtime.getRuntime();
         LoopStatistics loop = process.getLoopStatistics();
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         long usableBytes = process.compute(
@@ -46,11 +49,11 @@ final class NodeMetrics {
                 .join();
         return List.of(
                 createCounter("process_cpu_seconds", "CPU time of the process.", toSeconds(cpuTime.toNanos())),
+                createGauge("australis_heap_used_bytes", "Heap in use, including garbage.", getHeapUsedBytes()),
                 createGauge(
-                        "australis_heap_used_bytes",
-                        "Heap in use, including garbage.",
-                        runtime.totalMemory() - runtime.freeMemory()),
-                createGauge("australis_heap_max_bytes", "Heap limit.", runtime.maxMemory()),
+                        "australis_heap_max_bytes",
+                        "Heap limit.",
+                        Runtime.getRuntime().maxMemory()),
                 createGauge("australis_disk_usable_bytes", "Free space for the data directory.", usableBytes),
                 createCounter("australis_event_loop_turns", "Turns of the event loop.", (double) loop.turnCount()),
                 createCounter(

@@ -71,7 +71,7 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private static ClusterNode startClusterNode(Endpoint endpoint) {
-        ClusterNode node = new ClusterNode(endpoint);
+        ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
         node.start();
         return node;
     }

@@ -1,0 +1,166 @@
+package org.australis.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.Futures;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyEventLoopTest {
+    private final Clock clock = new SystemClock();
+    private final NettyEventLoop loop = new NettyEventLoop("test", clock);
+    private final List<String> log = new ArrayList<>();
+    private final CountDownLatch done = new CountDownLatch(1);
+
+    @BeforeEach
+    void startLoop() {
+        loop.start();
+    }
+
+    @AfterEach
+    void stopLoop() {
+        loop.stop();
+    }
+
+    @Test
+    void runsTasksInOrderAndBeforeBackgroundTasks() throws Exception {
+        loop.post(() -> {
+            loop.executeInBackground(2, () -> log.add("background 2"));
+            loop.executeInBackground(1, () -> log.add("background 1a"));
+            loop.executeInBackground(1, () -> log.add("background 1b"));
+            loop.executeInBackground(3, done::countDown);
+            loop.execute(() -> log.add("first"));
+            loop.execute(() -> log.add("second"));
+        });
+        done.await();
+        assertThat(log).containsExactly("first", "second", "background 1a", "background 1b", "background 2");
+    }
+
+    @Test
+    void runsTimersByDeadlineAndSkipsCancelledOnes() throws Exception {
+        long startNanos = clock.monotonicNanos();
+        loop.post(() -> {
+            loop.schedule(Long.MAX_VALUE, () -> log.add("never"));
+            loop.schedule(-5, () -> log.add("immediate"));
+            loop.schedule(10 * Timestamps.MILLISECOND, () -> log.add("cancelled"))
+                    .cancel();
+            loop.schedule(20 * Timestamps.MILLISECOND, () -> log.add("late"));
+            loop.schedule(30 * Timestamps.MILLISECOND, done::countDown);
+        });
+        done.await();
+        assertThat(log).containsExactly("immediate", "late");
+        assertThat(clock.monotonicNanos() - startNanos).isGreaterThanOrEqualTo(30 * Timestamps.MILLISECOND);
+    }
+
+    @Test
+    void runsATaskAfterAtMostOneLongBackgroundTask() throws Exception {
+        loop.post(() -> {
+            for (int index = 0; index < 3; index++) {
+                loop.executeInBackground(0, () -> {
+                    spin(2 * Timestamps.MILLISECOND);
+                    log.add("background");
+                    loop.execute(() -> log.add("task"));
+                });
+            }
+            loop.executeInBackground(1, done::countDown);
+        });
+        done.await();
+        assertThat(log).containsExactly("background", "task", "background", "task", "background", "task");
+    }
+
+    @Test
+    void anEndlessChainOfTasksStarvesNeitherTimersNorBackgroundTasks() throws Exception {
+        CountDownLatch others = new CountDownLatch(2);
+        loop.post(() -> {
+            repeatForever();
+            loop.schedule(Timestamps.MILLISECOND, others::countDown);
+            loop.executeInBackground(0, others::countDown);
+        });
+        assertThat(others.await(30, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
+    void aFloodOfNetworkEventsDoesNotStarveTimers() throws Exception {
+        AtomicInteger eventCount = new AtomicInteger();
+        CompletableFuture<Integer> eventCountAtTimer = new CompletableFuture<>();
+        loop.post(() -> {
+            for (int index = 0; index < 1000; index++) {
+                loop.queueNetworkEvent(() -> {
+                    spin(Timestamps.MILLISECOND);
+                    eventCount.incrementAndGet();
+                });
+            }
+            loop.schedule(0, () -> eventCountAtTimer.complete(eventCount.get()));
+        });
+        assertThat(eventCountAtTimer.get()).isBetween(1, 20);
+    }
+
+    @Test
+    void continuesAfterAnException() throws Exception {
+        loop.post(() -> {
+            throw new IllegalStateException("expected by the test");
+        });
+        loop.post(done::countDown);
+        done.await();
+        assertThat(loop.getTermination()).isNotDone();
+    }
+
+    @Test
+    void stopsAtOnceAfterAnOutOfMemoryError() {
+        loop.post(() -> {
+            loop.execute(() -> log.add("after the error"));
+            throw new OutOfMemoryError("expected by the test");
+        });
+        assertThatThrownBy(loop.getTermination()::join).hasCauseInstanceOf(OutOfMemoryError.class);
+        assertThat(log).isEmpty();
+    }
+
+    @Test
+    void offloadsWorkAndCompletesOnTheLoop() throws Exception {
+        CompletableFuture<List<Boolean>> threads = new CompletableFuture<>();
+        CompletableFuture<AustralisException> failure = new CompletableFuture<>();
+        loop.post(() -> {
+            Futures.addCallbacks(
+                    loop.offload(loop::isLoopThread),
+                    workedOnLoop -> threads.complete(List.of(workedOnLoop, loop.isLoopThread())),
+                    threads::completeExceptionally);
+            Futures.addCallbacks(
+                    loop.offload(() -> {
+                        throw AustralisException.invalid("bad SQL");
+                    }),
+                    _ -> {},
+                    failure::complete);
+        });
+        assertThat(threads.get()).containsExactly(false, true);
+        assertThat(failure.get()).hasMessage("bad SQL");
+    }
+
+    @Test
+    void refusesACallFromAnotherThread() {
+        assertThatThrownBy(() -> loop.execute(() -> {})).isInstanceOf(IllegalStateException.class);
+    }
+
+    private void repeatForever() {
+        loop.execute(this::repeatForever);
+    }
+
+    private void spin(long nanos) {
+        long endNanos = clock.monotonicNanos() + nanos;
+        while (clock.monotonicNanos() < endNanos) {
+            Thread.onSpinWait();
+        }
+    }
+}
