@@ -16,6 +16,7 @@ import org.australis.cluster.placement.RegionTopology;
 import org.australis.cluster.placement.ReplicaReplacer;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.ClusterStatus;
 
 /** Assembles the services of one node on its endpoint. Use it on the event loop. */
 public final class ClusterNode {
@@ -24,6 +25,7 @@ public final class ClusterNode {
     private final ReplicatedCatalog catalog;
     private final RegionTopology topology;
     private final IngestService ingest;
+    private final FragmentHost fragments;
 
     /** Creates a node that reports no heap use, which keeps a simulation deterministic. */
     public ClusterNode(Endpoint endpoint) {
@@ -37,6 +39,7 @@ public final class ClusterNode {
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.ingest = new IngestService(endpoint, catalog, topology);
+        this.fragments = new FragmentHost(endpoint, catalog, ingest);
     }
 
     /** Recovers the rest of the node's state and starts serving. Call it once. */
@@ -46,7 +49,6 @@ public final class ClusterNode {
         }
         catalog.start(this::listVotersByDistance);
         ingest.start();
-        FragmentHost fragments = new FragmentHost(endpoint, catalog, ingest);
         fragments.start();
         StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
         new AdminService(endpoint, catalog, streams).start();
@@ -58,6 +60,11 @@ public final class ClusterNode {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    /** Returns the status of the replicas on this node. */
+    public List<ClusterStatus.FragmentStatus> listFragmentStatuses() {
+        return fragments.listStatuses();
     }
 
     private List<String> listVotersByDistance() {

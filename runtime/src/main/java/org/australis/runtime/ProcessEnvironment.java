@@ -17,8 +17,8 @@ import org.australis.core.io.Environment;
  * The real {@link Environment} of one node or client, on one thread. This class is thread-safe; the environment is for
  * code that runs through {@link #execute} or {@link #submit}.
  *
- * <p>An exception that escapes a task is logged. An {@code OutOfMemoryError}, a failed fsync or a port that cannot be
- * bound stops the loop and fails {@link #getTermination}; a node's process then exits.
+ * <p>An exception that escapes a task is logged. An {@code OutOfMemoryError} or a failed fsync stops the loop and
+ * fails {@link #getTermination}; a node's process then exits.
  */
 public final class ProcessEnvironment implements AutoCloseable {
     private final NettyEventLoop loop;

@@ -84,11 +84,13 @@ final class TcpTransport implements Transport {
                     connection.accept(acceptor);
                 }))
                 .bind(ListenAddresses.resolveLoopback(node.host(), node.port()));
-        binding.addListener(_ -> {
-            if (!binding.isSuccess()) {
-                loop.fail(ListenAddresses.describeBindFailure(node.host(), node.port(), binding.cause()));
-            }
-        });
+        // Netty binds in a task of its own. Running it now makes a failure an exception of this call.
+        while (!binding.isDone()) {
+            loop.getIoLoop().runNonBlockingTasks(0);
+        }
+        if (!binding.isSuccess()) {
+            throw ListenAddresses.describeBindFailure(node.host(), node.port(), binding.cause());
+        }
     }
 
     /** Returns null for a direct connection. A client always uses the proxy, and gives its name as the user name. */

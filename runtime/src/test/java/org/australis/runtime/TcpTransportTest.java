@@ -102,11 +102,9 @@ class TcpTransportTest {
     }
 
     @Test
-    void stopsIfThePortIsTaken() throws Exception {
+    void listenThrowsIfThePortIsTaken() throws Exception {
         try (ServerSocket _ = new ServerSocket(ports.getFirst(), 1, LOOPBACK)) {
-            ProcessEnvironment node = startNode("server", Map.of());
-            node.execute(() -> node.getEnvironment().transport().listen(_ -> new RecordingHandler(serverEvents, null)));
-            assertThatThrownBy(node.getTermination()::join)
+            assertThatThrownBy(() -> startEchoNode(Map.of()))
                     .hasMessageContaining("cannot listen on 127.0.0.1:" + ports.getFirst());
         }
     }

@@ -10,9 +10,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.australis.cluster.ClusterNode;
+import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.runtime.LoopStatistics;
 import org.australis.runtime.ProcessEnvironment;
 
@@ -20,6 +26,8 @@ import org.australis.runtime.ProcessEnvironment;
 final class NodeMetrics {
     private final ProcessEnvironment process;
     private final ClusterNode node;
+
+    private record Replica(Labels labels, ClusterStatus.FragmentStatus status) {}
 
     NodeMetrics(ProcessEnvironment process, ClusterNode node) {
         this.process = process;
@@ -32,9 +40,12 @@ final class NodeMetrics {
 
     /** Returns the Prometheus text format. */
     byte[] formatMetrics() {
+        List<MetricSnapshot> metrics = new ArrayList<>(collectProcessMetrics());
+        metrics.addAll(
+                collectFragmentMetrics(process.compute(this::listReplicas).join()));
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
-            PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(collectProcessMetrics()));
+            PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -62,6 +73,66 @@ final class NodeMetrics {
                         toSeconds(loop.busyNanos())),
                 createCounter(
                         "australis_event_loop_stalls", "Turns that took over 200 ms.", (double) loop.stallCount()));
+    }
+
+    /** Runs on the event loop. */
+    private List<Replica> listReplicas() {
+        Map<Long, String> queryNames = node.getCatalog().getSnapshot().list(QueryEntry.KIND).stream()
+                .collect(Collectors.toMap(QueryEntry::id, QueryEntry::name));
+        return node.listFragmentStatuses().stream()
+                .filter(status -> queryNames.containsKey(status.queryId()))
+                .map(status -> new Replica(
+                        Labels.of(
+                                "query", queryNames.get(status.queryId()),
+                                "stage", String.valueOf(status.stage()),
+                                "partition", String.valueOf(status.partition())),
+                        status))
+                .toList();
+    }
+
+    private static List<MetricSnapshot> collectFragmentMetrics(List<Replica> replicas) {
+        return List.of(
+                createFragmentGauge(
+                        "state",
+                        "0 stable, 1 tentative, 2 correcting, 3 stalled.",
+                        replicas,
+                        status -> status.state().ordinal()),
+                createFragmentGauge(
+                        "failed",
+                        "1 if the replica has stopped with an error.",
+                        replicas,
+                        status -> status.failure().isEmpty() ? 0 : 1),
+                createFragmentGauge(
+                        "stable_frontier_seconds",
+                        "Event time up to which output is stable.",
+                        replicas,
+                        status -> toEpochSeconds(status.stableFrontier())),
+                createFragmentGauge(
+                        "live_frontier_seconds",
+                        "Event time up to which there is output.",
+                        replicas,
+                        status -> toEpochSeconds(status.liveFrontier())),
+                createFragmentGauge("state_bytes", "Size of the operators' state.", replicas, status ->
+                        (double) status.stateBytes()),
+                createFragmentGauge(
+                        "expression_errors", "Evaluations that failed and yielded NULL.", replicas, status ->
+                                (double) status.errorCount()));
+    }
+
+    private static MetricSnapshot createFragmentGauge(
+            String name, String help, List<Replica> replicas, ToDoubleFunction<ClusterStatus.FragmentStatus> value) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name("australis_fragment_" + name).help(help);
+        replicas.forEach(
+                replica -> gauge.dataPoint(createPoint(replica.labels(), value.applyAsDouble(replica.status()))));
+        return gauge.build();
+    }
+
+    private static double toEpochSeconds(long timestamp) {
+        if (timestamp == Timestamps.BEGINNING) {
+            return Double.NEGATIVE_INFINITY;
+        }
+        return timestamp == Timestamps.END ? Double.POSITIVE_INFINITY : toSeconds(timestamp);
     }
 
     private static MetricSnapshot createCounter(String name, String help, double value) {

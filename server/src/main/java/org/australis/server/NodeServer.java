@@ -3,12 +3,16 @@ package org.australis.server;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.australis.client.AustralisClient;
+import org.australis.client.subscriber.QuerySubscription;
 import org.australis.cluster.ClusterNode;
+import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.TableDefinition;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.Endpoints;
 import org.australis.protocol.admin.Futures;
@@ -37,7 +41,10 @@ public final class NodeServer implements AutoCloseable {
                 process.compute(() -> startClusterNode(endpoint)).join();
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
-        httpServer = HttpServer.start(httpAddress, token, new ApiRouter(client, metrics::formatMetrics));
+        httpServer = HttpServer.start(
+                httpAddress,
+                token,
+                new ApiRouter(client, table -> getTableDefinition(clusterNode, table), metrics::formatMetrics));
     }
 
     /** Returns once the node has recovered its storage and listens. It may not have reached the catalog yet. */
@@ -70,7 +77,17 @@ public final class NodeServer implements AutoCloseable {
         process.close();
     }
 
+    /** Reads the local catalog first, because a description also lists all of the table's streams. */
+    private TableDefinition getTableDefinition(ClusterNode clusterNode, String table) {
+        return process.compute(() -> Optional.ofNullable(
+                        clusterNode.getCatalog().getSnapshot().find(TableEntry.KIND, table)))
+                .join()
+                .map(TableEntry::definition)
+                .orElseGet(() -> client.describeTable(table).definition());
+    }
+
     private static ClusterNode startClusterNode(Endpoint endpoint) {
+        QuerySubscription.deleteSpools(endpoint.storage());
         ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
         node.start();
         return node;

@@ -16,15 +16,14 @@ public final class LoopbackPorts {
 
     private LoopbackPorts() {}
 
-    /** Returns distinct ports that are free now. The search starts at random, since test JVMs run in parallel. */
+    /** Returns consecutive ports that are free now. The search starts at random, since test JVMs run in parallel. */
     public static List<Integer> findFreePorts(int count) {
-        int offset = new Random().nextInt(PORT_COUNT);
-        return IntStream.range(0, PORT_COUNT)
-                .map(index -> FIRST_PORT + (offset + index) % PORT_COUNT)
-                .filter(LoopbackPorts::canBind)
-                .limit(count)
-                .boxed()
-                .toList();
+        return new Random()
+                .ints(PORT_COUNT, FIRST_PORT, FIRST_PORT + PORT_COUNT - count)
+                .mapToObj(first -> IntStream.range(first, first + count).boxed().toList())
+                .filter(ports -> ports.stream().allMatch(LoopbackPorts::canBind))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static boolean canBind(int port) {

@@ -5,6 +5,7 @@ import java.util.Objects;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
+import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * stable event that reaches {@code Timestamps.END}, after a failure, or when it is closed.
  */
 public final class QuerySubscription {
+    private static final String SPOOL_ROOT = "subscriptions";
     private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
     private static final long KEEPALIVE_NANOS = 900 * Timestamps.MILLISECOND;
     private static final long DESCRIBE_PERIOD_NANOS = 3 * Timestamps.SECOND;
@@ -55,11 +57,16 @@ public final class QuerySubscription {
         this.from = from;
         this.listener = listener;
         admin = new AdminClient(endpoint);
-        spoolDirectory = "subscriptions/"
+        spoolDirectory = SPOOL_ROOT + "/"
                 + Long.toHexString(endpoint.environment().random().nextLong());
         lastEventNanos = endpoint.monotonicNanos();
         pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         describeQuery();
+    }
+
+    /** Deletes the spools that the subscriptions of a crashed process have left. Call it before the first subscription. */
+    public static void deleteSpools(Storage storage) {
+        storage.delete(SPOOL_ROOT);
     }
 
     /** Stops the events after the current few. Nothing accumulates: the replicas are read again after {@link #resume}. */

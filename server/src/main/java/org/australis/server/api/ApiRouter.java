@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.australis.client.AustralisClient;
 import org.australis.client.json.StatusJsonWriter;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.server.http.HttpExchange;
@@ -34,9 +36,9 @@ public final class ApiRouter implements Consumer<HttpExchange> {
         }
     }
 
-    public ApiRouter(AustralisClient client, Supplier<byte[]> metrics) {
+    public ApiRouter(AustralisClient client, Function<String, TableDefinition> tableLookup, Supplier<byte[]> metrics) {
         this.client = client;
-        TableHandler tables = new TableHandler(client);
+        TableHandler tables = new TableHandler(client, tableLookup);
         EventStreamHandler events = new EventStreamHandler(client);
         routes = List.of(
                 new Route("POST", "/v1/sql", Set.of(), (exchange, _) -> executeSql(exchange)),

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.core.AustralisException;
@@ -22,18 +23,20 @@ final class TableHandler {
     private static final long ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5;
 
     private final AustralisClient client;
+    private final Function<String, TableDefinition> tableLookup;
     private final Map<String, Source> sourcesByTable = new ConcurrentHashMap<>();
 
     /** The body of a successful response. */
     record Acknowledgement(int segmentCount, long rowCount) {}
 
-    TableHandler(AustralisClient client) {
+    TableHandler(AustralisClient client, Function<String, TableDefinition> tableLookup) {
+        this.tableLookup = tableLookup;
         this.client = client;
     }
 
     /** Validates the whole request before it sends any segment. */
     void ingestSegments(HttpExchange exchange, String table) {
-        Source source = getSource(client.describeTable(table).definition());
+        Source source = getSource(tableLookup.apply(table));
         List<RequestParser.Segment> segments = RequestParser.parseSegments(source.getDefinition(), exchange.getBody());
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
         try {
@@ -52,7 +55,7 @@ final class TableHandler {
     }
 
     void loadReferenceTable(HttpExchange exchange, String table) {
-        TableDefinition definition = client.describeTable(table).definition();
+        TableDefinition definition = tableLookup.apply(table);
         if (!definition.reference()) {
             throw AustralisException.invalid(
                     "'" + definition.name() + "' is not a reference table; send segments to it");

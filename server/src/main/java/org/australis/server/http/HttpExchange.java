@@ -99,20 +99,13 @@ public final class HttpExchange {
         return new ChunkStream();
     }
 
-    /** Runs the handler, and then reads the connection's next request or closes it. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows a close.
-    void serve(Consumer<HttpExchange> handler) {
-        boolean isReusable = false;
+    /** Runs the handler, and returns whether the connection can serve another request. */
+    boolean serve(Consumer<HttpExchange> handler) {
         try {
-            isReusable = runHandler(handler) && isKeepAlive();
+            return runHandler(handler) && isKeepAlive();
         } catch (UncheckedIOException exception) {
             LOGGER.debug("the HTTP client has disconnected", exception);
-        } finally {
-            if (isReusable) {
-                channel.eventLoop().execute(() -> channel.config().setAutoRead(true));
-            } else {
-                channel.close();
-            }
+            return false;
         }
     }
 

@@ -159,10 +159,12 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         request = null;
         channel.config().setAutoRead(false);
         Thread.ofVirtual().name("http-request").start(() -> {
+            boolean isReusable = false;
             try {
-                exchange.serve(handler);
+                isReusable = exchange.serve(handler);
             } finally {
                 bodyBudget.release(bodyBytes);
+                channel.eventLoop().execute(isReusable ? () -> channel.config().setAutoRead(true) : channel::close);
             }
         });
     }

@@ -1,0 +1,118 @@
+package org.australis.server.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RequestParserTest {
+    private static final TableDefinition TABLE = new TableDefinition(
+            "t",
+            Schema.of(
+                    new Field("ts", DataType.TIMESTAMP),
+                    new Field("stream_id", DataType.INT),
+                    new Field("count", DataType.BIGINT),
+                    new Field("snr", DataType.DOUBLE.withNullable(true)),
+                    new Field("price", new DataType(DataType.Kind.DECIMAL, 18, 9, true))),
+            false,
+            0,
+            1,
+            -1,
+            Map.of());
+    private static final String BODY = """
+            {"segments": [{"stream": "1", "from": "2027-01-01", "to": "2027-01-02", "rows": [
+              {"ts": "2027-01-01T01:00:00Z", "count": 1}, {"ts": "2027-01-01T02:00:00Z", "count": 2}]}]}""";
+
+    @Test
+    void convertsValuesExactlyInAnyFieldOrder() {
+        RequestParser.Segment segment = parse("""
+                {"segments": [{"rows": [{"price": 123456789.123456789, "SNR": -0.0, "count": 9007199254740993,
+                  "ts": "1970-01-01 00:00:00.000000007"}], "to": null, "from": null, "stream": 12}]}""").getFirst();
+
+        assertThat(segment.stream()).isEqualTo("12");
+        assertThat(new Span(segment.from(), segment.to())).isEqualTo(new Span(Timestamps.BEGINNING, Timestamps.END));
+        Batch rows = segment.rows();
+        assertThat(rows.rowCount()).isOne();
+        assertThat(rows.times()[0]).isEqualTo(7);
+        assertThat(rows.getColumn(1).isNull(0)).isTrue();
+        assertThat(rows.getLongs(2)[0]).isEqualTo(9_007_199_254_740_993L);
+        assertThat(Double.doubleToLongBits(rows.getDoubles(3)[0])).isEqualTo(Long.MIN_VALUE);
+        assertThat(rows.getLongs(4)[0]).isEqualTo(123_456_789_123_456_789L);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "count": 2            | "count": "two"            | segments[0].rows[1], column 'count': 'two'
+            "count": 2            | "count": 2.5              | segments[0].rows[1], column 'count': '2.5'
+            "count": 2            | "count": [2]              | segments[0].rows[1], column 'count': expected BIGINT
+            "count": 2            | "snr": 2                  | segments[0].rows[1], column 'count': the value is NULL
+            "count": 2            | "count": 2, "snr": 1e999  | segments[0].rows[1], column 'snr': '1e999'
+            "count": 2            | "count": 2, "cuont": 2    | segments[0].rows[1], column 'cuont': table 't' has no such column
+            "count": 2            | "count": 2, "COUNT": 3    | segments[0].rows[1], column 'COUNT': the column appears twice
+            "count": 2}           | "count": 2}, 3            | segments[0].rows[2]: expected an object
+            2027-01-01T02         | 2027-01-02T00             | segments[0].rows[1], column 'ts': 2027-01-02T00:00:00Z is outside
+            "to": "2027-01-02",   | ``                        | segments[0]: the fields 'stream', 'from' and 'to' are required
+            "to": "2027-01-02"    | "to": "2027-01-01"        | 'to' must be after 'from'
+            "to": "2027-01-02"    | "to": "tomorrow"          | segments[0].to: 'tomorrow'
+            "rows"                | "row"                     | segments[0]: unknown field 'row'
+            "segments"            | "segment"                 | the single field 'segments'
+            ]}]}                  | ]}]} {}                   | the single field 'segments'
+            ]}]}                  | ``                        | malformed JSON at line 2
+            "count": 1}           | "count": 1,}              | malformed JSON at line 2
+            """)
+    void namesThePositionAndCauseOfAnError(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> parse(BODY.replace(original, replacement)))
+                .isInstanceOfSatisfying(
+                        AustralisException.class,
+                        error -> assertThat(error.code()).isEqualTo(AustralisException.Code.INVALID))
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void limitsTheSegmentCount() {
+        String segment = "{\"stream\": 1, \"from\": null, \"to\": null}";
+        String segments = String.join(",", Collections.nCopies(RequestParser.MAX_SEGMENT_COUNT + 1, segment));
+        assertThatThrownBy(() -> parse("{\"segments\": [" + segments + "]}"))
+                .hasMessageContaining("over 10000 segments");
+    }
+
+    @Test
+    void anyDamagedBodyIsParsedOrRefusedAsInvalid() {
+        Random random = new Random(1);
+        int refusalCount = 0;
+        for (int attempt = 0; attempt < 5000; attempt++) {
+            byte[] body = Arrays.copyOf(
+                    BODY.getBytes(StandardCharsets.UTF_8),
+                    BODY.length() - random.nextInt(2) * random.nextInt(BODY.length()));
+            body[random.nextInt(body.length)] =
+                    (byte) (random.nextBoolean() ? random.nextInt() : "{}[],:\"0".charAt(random.nextInt(8)));
+            try {
+                RequestParser.parseSegments(TABLE, body);
+            } catch (AustralisException error) {
+                assertThat(error.code()).isEqualTo(AustralisException.Code.INVALID);
+                refusalCount++;
+            }
+        }
+        assertThat(refusalCount).isGreaterThan(4000);
+    }
+
+    private static List<RequestParser.Segment> parse(String body) {
+        return RequestParser.parseSegments(TABLE, body.getBytes(StandardCharsets.UTF_8));
+    }
+}

@@ -1,0 +1,171 @@
+package org.australis.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.australis.core.AustralisException;
+import org.australis.testkit.LoopbackPorts;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class HttpServerTest {
+    private static final String AUTHORIZATION = "Authorization: Bearer secret\r\n";
+    private static final String LAST_HEADERS = AUTHORIZATION + "Connection: close\r\n\r\n";
+
+    private final int port = LoopbackPorts.findFreePorts(1).getFirst();
+    private final Semaphore startedRequests = new Semaphore(0);
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private final CompletableFuture<IOException> streamFailure = new CompletableFuture<>();
+    private final HttpServer server = HttpServer.start(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), "secret", this::handleRequest);
+
+    @AfterEach
+    void stopServer() {
+        release.complete(null);
+        server.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "Authorization: Bearer\r\n",
+                "Authorization: Bearer secre\r\n",
+                "Authorization: Basic secret\r\n"
+            })
+    void refusesAMissingOrWrongToken(String header) throws IOException {
+        assertThat(exchange("GET /echo HTTP/1.1\r\n" + header + "\r\n"))
+                .startsWith("HTTP/1.1 401")
+                .contains("www-authenticate: Bearer", "\"code\":\"unauthorized\"");
+        assertThat(startedRequests.availablePermits()).isZero();
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        String responses = exchange("POST /echo HTTP/1.1\r\nContent-Length: 3\r\n" + AUTHORIZATION + "\r\none"
+                + "GET /conflict HTTP/1.1\r\n" + AUTHORIZATION + "\r\n"
+                + "GET /bug HTTP/1.1\r\n" + AUTHORIZATION + "\r\n"
+                + "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n" + LAST_HEADERS
+                + "1\r\nt\r\n2\r\nwo\r\n0\r\n\r\n");
+        assertThat(responses)
+                .containsSubsequence(
+                        "200 OK", "one", "409 Conflict", "different rows", "500 Internal", "200 OK", "two");
+    }
+
+    @Test
+    void refusesMalformedHttp() throws IOException {
+        assertThat(exchange("not HTTP at all\r\n\r\n")).startsWith("HTTP/1.1 400");
+        assertThat(exchange("POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n" + LAST_HEADERS + "zz\r\n"))
+                .startsWith("HTTP/1.1 400");
+    }
+
+    @Test
+    void refusesOversizedRequests() throws IOException {
+        int size = HttpServer.MAX_BODY_BYTES + 1;
+        assertThat(exchange("POST /echo HTTP/1.1\r\nContent-Length: " + size + "\r\n" + LAST_HEADERS))
+                .startsWith("HTTP/1.1 413")
+                .contains("exceeds 8388608 bytes");
+        assertThat(exchange("POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n" + LAST_HEADERS
+                        + Integer.toHexString(2 * size) + "\r\n" + "x".repeat(2 * size)))
+                .startsWith("HTTP/1.1 413");
+        assertThat(exchange("GET /" + "x".repeat(HttpServer.MAX_REQUEST_LINE_BYTES) + " HTTP/1.1\r\n" + LAST_HEADERS))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void sendsContinueBeforeTheBody() throws IOException {
+        try (Socket socket =
+                send("POST /echo HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n" + LAST_HEADERS)) {
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo("HTTP/1.1 100");
+            socket.getOutputStream().write("ok".getBytes(StandardCharsets.UTF_8));
+            assertThat(readAll(socket)).contains("200 OK").endsWith("ok");
+        }
+    }
+
+    @Test
+    void limitsTheBodiesInProgressAndRecovers() throws Exception {
+        List<Socket> sockets = new ArrayList<>();
+        for (int bytes = 0; bytes < HttpServer.MAX_TOTAL_BODY_BYTES; bytes += HttpServer.MAX_BODY_BYTES) {
+            sockets.add(send("POST /wait HTTP/1.1\r\nContent-Length: " + HttpServer.MAX_BODY_BYTES + "\r\n"
+                    + LAST_HEADERS + "x".repeat(HttpServer.MAX_BODY_BYTES)));
+        }
+        startedRequests.acquire(sockets.size());
+        String smallRequest = "POST /echo HTTP/1.1\r\nContent-Length: 1\r\n" + LAST_HEADERS + "x";
+        assertThat(exchange(smallRequest)).startsWith("HTTP/1.1 503").contains("retry-after: 1");
+
+        release.complete(null);
+        for (Socket socket : sockets) {
+            try (socket) {
+                assertThat(readAll(socket)).startsWith("HTTP/1.1 200");
+            }
+        }
+        assertThat(exchange(smallRequest)).startsWith("HTTP/1.1 200");
+    }
+
+    @Test
+    void aClientThatDoesNotReadDelaysNoOneAndItsDisconnectEndsTheStream() throws Exception {
+        try (Socket _ = send("GET /endless HTTP/1.1\r\n" + LAST_HEADERS)) {
+            startedRequests.acquire();
+            assertThat(exchange("GET /echo HTTP/1.1\r\n" + LAST_HEADERS)).startsWith("HTTP/1.1 200");
+            assertThat(streamFailure).isNotDone();
+        }
+        assertThat(streamFailure.get()).isNotNull();
+    }
+
+    private void handleRequest(HttpExchange exchange) {
+        startedRequests.release();
+        switch (exchange.getRawPath()) {
+            case "/echo" -> exchange.respond("text/plain", exchange.getBody());
+            case "/conflict" -> throw new AustralisException(AustralisException.Code.CONFLICT, "different rows");
+            case "/endless" -> writeEndlessStream(exchange);
+            case "/wait" -> {
+                release.join();
+                exchange.respondWithJson(true);
+            }
+            default -> throw new IllegalStateException("expected by the test");
+        }
+    }
+
+    private void writeEndlessStream(HttpExchange exchange) {
+        try (OutputStream stream = exchange.openResponseStream("text/plain")) {
+            while (true) {
+                stream.write(new byte[1 << 16]);
+            }
+        } catch (IOException exception) {
+            streamFailure.complete(exception);
+        }
+    }
+
+    private String exchange(String request) throws IOException {
+        try (Socket socket = send(request)) {
+            return readAll(socket);
+        }
+    }
+
+    private Socket send(String request) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    private static String readAll(Socket socket) throws IOException {
+        InputStream input = socket.getInputStream();
+        return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    }
+}
