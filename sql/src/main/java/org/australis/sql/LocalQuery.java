@@ -2,7 +2,6 @@ package org.australis.sql;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
@@ -85,21 +84,10 @@ public final class LocalQuery {
     }
 
     private static void routeRows(Batch rows, List<Integer> keys, List<Pipeline> partitions, int port) {
-        if (rows.isEmpty()) {
-            return;
-        }
-        if (partitions.size() == 1) {
-            partitions.getFirst().accept(port, rows);
-            return;
-        }
-        long[] hashes = RowHash.hashKeys(rows, keys);
-        for (int index = 0; index < partitions.size(); index++) {
-            int partition = index;
-            int[] selected = IntStream.range(0, hashes.length)
-                    .filter(row -> Math.floorMod(hashes[row], partitions.size()) == partition)
-                    .toArray();
-            if (selected.length > 0) {
-                partitions.get(partition).accept(port, rows.gather(selected, selected.length));
+        List<Batch> parts = RowHash.partition(rows, keys, partitions.size());
+        for (int index = 0; index < parts.size(); index++) {
+            if (!parts.get(index).isEmpty()) {
+                partitions.get(index).accept(port, parts.get(index));
             }
         }
     }

@@ -1,10 +1,24 @@
 package org.australis.sql;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.ScalarFunction;
+import org.australis.sql.bind.BoundQuery;
+import org.australis.sql.bind.ExpressionBinder;
+import org.australis.sql.bind.NameResolver;
 import org.australis.sql.catalog.SqlCatalog;
+import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Types;
+import org.australis.sql.physical.OperatorPlanner;
+import org.australis.sql.physical.OperatorTree;
+import org.australis.sql.stage.StagePlanner;
 import org.australis.sql.statement.PlannerOptions;
 import org.australis.sql.syntax.SqlText;
 
@@ -12,21 +26,51 @@ import org.australis.sql.syntax.SqlText;
  * Turns SELECT text into plans. The methods are deterministic and thread-safe, and the first call loads Calcite. Every
  * error is an {@link AustralisException} that names the line, the column and the cause.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class QueryPlanner {
     private QueryPlanner() {}
 
     public static QueryPlan plan(SqlText select, SqlCatalog catalog, PlannerOptions options) {
-        throw new UnsupportedOperationException();
+        BoundQuery query = new NameResolver(catalog).bindQuery(select);
+        OperatorTree tree = OperatorPlanner.planQuery(query.relation(), query.schema(), select.start());
+        return StagePlanner.planStages(tree, makeNamesUnique(query.schema()), options);
     }
 
     /** Checks the syntax, names and types of a view. Whether its state is bounded depends on the query that reads it. */
     public static ViewDescription validateView(SqlText select, SqlCatalog catalog) {
-        throw new UnsupportedOperationException();
+        NameResolver resolver = new NameResolver(catalog);
+        return new ViewDescription(resolver.bindQuery(select).schema(), resolver.listDependencies());
     }
 
-    /** Compiles a scalar expression over the columns of {@code input}, and casts its value to {@code resultType}. */
+    /**
+     * Compiles a scalar expression over the columns of {@code input}, and casts its value to {@code resultType}. FROM_MJD
+     * rounds to the precision of a TIMESTAMP {@code resultType}.
+     */
     public static Expression compileExpression(SqlText expression, Schema input, DataType resultType) {
-        throw new UnsupportedOperationException();
+        Expression value = ExpressionBinder.bindText(expression, input);
+        Expression rounded = resultType.kind() == DataType.Kind.TIMESTAMP ? setMjdType(value, resultType) : value;
+        return expression.start().locateErrors(() -> Types.castValue(rounded, resultType));
+    }
+
+    private static Expression setMjdType(Expression expression, DataType type) {
+        if (!(expression instanceof Expression.Call call)) {
+            return expression;
+        }
+        return call.function() == ScalarFunction.FROM_MJD
+                ? new Expression.Call(call.function(), call.arguments(), type.withNullable(true))
+                : Expressions.mapArguments(call, argument -> setMjdType(argument, type));
+    }
+
+    /** As in Flink, a repeated name gets a number: ts, ts0, ts1. */
+    private static Schema makeNamesUnique(Schema schema) {
+        Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        List<Field> fields = new ArrayList<>();
+        for (Field field : schema.fields()) {
+            String name = field.name();
+            for (int suffix = 0; !usedNames.add(name); suffix++) {
+                name = schema.indexOf(field.name() + suffix) < 0 ? field.name() + suffix : name;
+            }
+            fields.add(new Field(name, field.type()));
+        }
+        return new Schema(fields);
     }
 }

@@ -1,0 +1,206 @@
+package org.australis.sql.bind;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Schema;
+import org.australis.core.value.Durations;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.ScalarFunction;
+import org.australis.sql.function.AggregateFunctions;
+import org.australis.sql.function.FunctionTable;
+import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Literals;
+import org.australis.sql.logical.Types;
+import org.australis.sql.parse.SyntaxTree;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.TokenCursor;
+import org.australis.sql.syntax.TypeParser;
+import org.australis.sql.time.TimeBounds;
+import org.jspecify.annotations.Nullable;
+
+/** Binds scalar expressions in one scope. */
+public final class ExpressionBinder {
+    /** Bounds the work on a simple CASE, whose operand the parser copies into each branch. */
+    private static final int MAX_VISIT_COUNT = 1_000_000;
+
+    private final SyntaxTree tree;
+    private final Scope scope;
+    private final @Nullable Function<SqlCall, Expression> aggregateBinder;
+    private int depth;
+    private int visitCount;
+
+    ExpressionBinder(SyntaxTree tree, Scope scope) {
+        this(tree, scope, null);
+    }
+
+    /** {@code aggregateBinder} binds aggregates and window functions. If it is null, they are refused. */
+    ExpressionBinder(SyntaxTree tree, Scope scope, @Nullable Function<SqlCall, Expression> aggregateBinder) {
+        this.tree = tree;
+        this.scope = scope;
+        this.aggregateBinder = aggregateBinder;
+    }
+
+    /** Binds an expression that stands alone, over the columns of {@code input}. */
+    public static Expression bindText(SqlText text, Schema input) {
+        SyntaxTree tree = SyntaxTree.parseExpression(text);
+        return new ExpressionBinder(tree, Scope.fromSchema("", input)).bindExpression(tree.getRoot());
+    }
+
+    static String getFunctionName(SqlCall call) {
+        return call.getOperator().getName().toUpperCase(Locale.ROOT);
+    }
+
+    /** Returns the operands of a chain of AND or OR, without recursion. */
+    static List<SqlNode> flattenChain(SqlNode node, SqlKind kind) {
+        List<SqlNode> operands = new ArrayList<>();
+        Deque<SqlNode> pending = new ArrayDeque<>(List.of(node));
+        while (!pending.isEmpty()) {
+            SqlNode next = pending.pop();
+            if (next instanceof SqlCall call && call.getKind() == kind) {
+                call.getOperandList().reversed().forEach(pending::push);
+            } else {
+                operands.add(next);
+            }
+        }
+        return operands;
+    }
+
+    Expression bindExpression(SqlNode node) {
+        Position position = tree.getPosition(node);
+        if (++depth > Expressions.MAX_DEPTH || ++visitCount > MAX_VISIT_COUNT) {
+            AustralisException error = Expressions.createLimitError();
+            throw position.createError(error.code(), String.valueOf(error.getMessage()));
+        }
+        Expression expression = switch (node) {
+            case SqlIdentifier identifier -> resolveColumn(identifier).value();
+            case SqlLiteral literal -> position.locateErrors(() -> LiteralBinder.bindLiteral(literal));
+            case SqlIntervalQualifier unit ->
+                Literals.createText(Objects.requireNonNullElse(
+                                unit.timeFrameName, unit.getStartUnit().name())
+                        .toUpperCase(Locale.ROOT));
+            case SqlCall call -> bindCall(call, position);
+            default -> throw position.createError("this kind of expression is not supported");
+        };
+        depth--;
+        return expression;
+    }
+
+    Expression bindCondition(SqlNode node) {
+        Expression condition = bindExpression(node);
+        if (!Literals.isNull(condition) && condition.type().kind() != DataType.Kind.BOOLEAN) {
+            throw tree.createError(node, "a condition must be BOOLEAN, but is " + condition.type());
+        }
+        return Types.castValue(condition, DataType.BOOLEAN);
+    }
+
+    /** Binds a constant interval of at least {@code minimum} nanoseconds. */
+    long bindDuration(SqlNode node, String description, long minimum) {
+        OptionalLong duration = Literals.findInterval(bindExpression(node));
+        if (duration.isEmpty()) {
+            throw tree.createError(node, description + " must be a constant interval, such as INTERVAL '1' SECOND");
+        }
+        if (duration.getAsLong() < minimum || duration.getAsLong() > TimeBounds.MAX_DURATION) {
+            throw tree.createError(
+                    node,
+                    description + " must be from " + Durations.formatDuration(minimum) + " to "
+                            + Durations.formatDuration(TimeBounds.MAX_DURATION) + ", but is "
+                            + Durations.formatDuration(duration.getAsLong()));
+        }
+        return duration.getAsLong();
+    }
+
+    Scope.Entry resolveColumn(SqlIdentifier identifier) {
+        if (identifier.isStar()) {
+            throw tree.createError(identifier, "* is valid only as a select item and in COUNT(*)");
+        }
+        String qualifier = String.join(".", identifier.names.subList(0, identifier.names.size() - 1));
+        return tree.getPosition(identifier).locateErrors(() -> scope.getEntry(qualifier, identifier.names.getLast()));
+    }
+
+    private Expression bindCall(SqlCall call, Position position) {
+        String name = getFunctionName(call);
+        if (call.getKind() == SqlKind.OVER
+                || call.getKind() == SqlKind.FILTER
+                || AggregateFunctions.isAggregate(name)) {
+            if (aggregateBinder == null) {
+                throw position.createError("an aggregate or a window function is not allowed here");
+            }
+            return aggregateBinder.apply(call);
+        }
+        if (call.isA(SqlKind.QUERY) || call.getKind() == SqlKind.EXISTS || call.getKind() == SqlKind.SCALAR_QUERY) {
+            throw position.createError(
+                    "a subquery is supported only in FROM, and as an EXISTS, NOT EXISTS or IN conjunct of WHERE");
+        }
+        if (call.getFunctionQuantifier() != null) {
+            throw position.createError("DISTINCT and ALL are not supported in a call of " + name);
+        }
+        return switch (call.getKind()) {
+            case CAST, SAFE_CAST -> bindCast(call, position);
+            case AND, OR -> bindFunction(name, flattenChain(call, call.getKind()), position);
+            case CASE -> bindFunction("CASE", listCaseOperands((SqlCase) call), position);
+            case LITERAL_CHAIN -> throw position.createError("two strings are adjacent; add a comma or ||");
+            case TRIM -> {
+                String function = switch (call.<SqlLiteral>operand(0).getValueAs(SqlTrimFunction.Flag.class)) {
+                    case BOTH -> "TRIM";
+                    case LEADING -> "LTRIM";
+                    case TRAILING -> "RTRIM";
+                };
+                yield bindFunction(function, List.of(call.operand(2), call.operand(1)), position);
+            }
+            default -> bindFunction(name, call.getOperandList(), position);
+        };
+    }
+
+    private Expression bindFunction(String name, List<SqlNode> operands, Position position) {
+        position.locateErrors(() -> FunctionTable.requireFunction(name));
+        List<Expression> arguments = new ArrayList<>();
+        for (SqlNode operand : operands) {
+            for (SqlNode item : operand instanceof SqlNodeList list ? list : List.of(operand)) {
+                arguments.add(bindExpression(item));
+            }
+        }
+        return position.locateErrors(() -> FunctionTable.bindCall(name, List.copyOf(arguments)));
+    }
+
+    private Expression bindCast(SqlCall cast, Position position) {
+        if (cast.operandCount() != 2 || !(cast.operand(1) instanceof SqlDataTypeSpec typeSpec)) {
+            throw position.createError("expected CAST(value AS type)");
+        }
+        DataType type = TypeParser.parseExactType(
+                new TokenCursor(SqlText.of(typeSpec.getTypeName().getSimple())));
+        Expression value = bindExpression(cast.operand(0));
+        if (cast.getKind() == SqlKind.SAFE_CAST && Literals.findText(value) != null) {
+            return new Expression.Call(ScalarFunction.CAST, List.of(value), type);
+        }
+        return position.locateErrors(() -> Types.castValue(value, type));
+    }
+
+    private static List<SqlNode> listCaseOperands(SqlCase node) {
+        List<SqlNode> operands = new ArrayList<>();
+        for (int index = 0; index < node.getWhenOperands().size(); index++) {
+            operands.add(node.getWhenOperands().get(index));
+            operands.add(node.getThenOperands().get(index));
+        }
+        operands.add(Objects.requireNonNull(node.getElseOperand()));
+        return operands;
+    }
+}

@@ -1,0 +1,74 @@
+package org.australis.sql.bind;
+
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.engine.plan.Expression;
+import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Literals;
+import org.australis.sql.logical.Relation;
+import org.australis.sql.logical.Selection;
+import org.australis.sql.parse.SyntaxTree;
+import org.australis.sql.syntax.Position;
+
+/**
+ * Binds one SELECT. Its clauses are first bound over the FROM columns, with placeholders for aggregates and window
+ * functions. They are then rewritten over the output of the grouping and of the window functions.
+ */
+final class SelectBinder {
+    private final SyntaxTree tree;
+    private final SqlSelect select;
+    private final FromItem from;
+    private final Relation filteredRows;
+    private final GroupingBinder grouping;
+    private final WindowFunctionBinder windowFunctions;
+
+    SelectBinder(QueryBinder queries, SqlSelect select) {
+        this.select = select;
+        tree = queries.tree();
+        from = new FromBinder(queries).bindFromClause(select);
+        filteredRows = new WhereBinder(queries).bindWhereClause(select, from);
+        grouping = new GroupingBinder(tree, select, from);
+        windowFunctions = new WindowFunctionBinder(
+                queries, select, new ExpressionBinder(tree, from.scope(), grouping::bindAggregate));
+    }
+
+    BoundQuery bindSelect() {
+        List<SelectItem> items = SelectItem.bindItems(
+                tree, select, from.scope(), new ExpressionBinder(tree, from.scope(), this::bindAggregateOrWindow));
+        Scope aliases =
+                new Scope(Lists.map(items, item -> new Scope.Entry("", item.name(), item.value(), false)), null);
+        Scope scope = from.scope().withOuter(aliases);
+        ExpressionBinder binder = new ExpressionBinder(tree, scope, this::bindAggregateOrWindow);
+        grouping.bindKeys(items, new ExpressionBinder(tree, scope));
+        SqlNode qualify = select.getQualify();
+        Expression qualifyCondition = qualify == null ? Literals.TRUE : binder.bindCondition(qualify);
+        Relation grouped = grouping.applyGrouping(filteredRows, binder);
+        Relation windowed = windowFunctions.applyFunctions(grouped, grouping::rewriteExpression);
+
+        Expression condition =
+                rewriteExpression(qualifyCondition, tree.getPosition(qualify == null ? select : qualify));
+        List<Expression> projections = Lists.map(items, item -> rewriteExpression(item.value(), item.position()));
+        Relation result = new Relation.Calc(windowed, new Selection(List.of(condition), projections));
+        Schema schema = new Schema(
+                Lists.map(items, item -> new Field(item.name(), item.value().type())));
+        if (select.isDistinct()) {
+            result = new Relation.Aggregate(
+                    result, Expressions.referenceColumns(schema), List.of(), tree.getPosition(select));
+        }
+        return new BoundQuery(result, schema);
+    }
+
+    private Expression bindAggregateOrWindow(SqlCall call) {
+        return call.getKind() == SqlKind.OVER ? windowFunctions.bindCall(call) : grouping.bindAggregate(call);
+    }
+
+    private Expression rewriteExpression(Expression expression, Position position) {
+        return windowFunctions.resolvePlaceholders(grouping.rewriteExpression(expression, position));
+    }
+}

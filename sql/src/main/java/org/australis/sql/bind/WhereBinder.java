@@ -1,0 +1,122 @@
+package org.australis.sql.bind;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.JoinType;
+import org.australis.sql.function.FunctionTable;
+import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Relation;
+import org.australis.sql.logical.Selection;
+import org.australis.sql.parse.SyntaxTree;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a WHERE clause. Its EXISTS, NOT EXISTS and IN conjuncts become semi-joins and anti-joins. */
+final class WhereBinder {
+    private final QueryBinder queries;
+    private final SyntaxTree tree;
+
+    /** A conjunct that tests a subquery. */
+    private record SubqueryTest(SqlCall call, boolean isNegated) {}
+
+    WhereBinder(QueryBinder queries) {
+        this.queries = queries;
+        tree = queries.tree();
+    }
+
+    /** Returns the rows of {@code from} that satisfy the WHERE clause, with the columns of {@code from}. */
+    Relation bindWhereClause(SqlSelect select, FromItem from) {
+        List<Expression> conjuncts = bindScalarConjuncts(select, from.scope());
+        Relation relation = applySubqueryTests(select, from);
+        if (conjuncts.isEmpty()) {
+            return relation;
+        }
+        List<Expression> values = Lists.map(from.scope().entries(), Scope.Entry::value);
+        List<Expression> columns =
+                List.copyOf(Expressions.collectColumns(values).values());
+        return new Relation.Calc(relation, new Selection(conjuncts, columns));
+    }
+
+    private List<Expression> bindScalarConjuncts(SqlSelect select, Scope scope) {
+        ExpressionBinder binder = new ExpressionBinder(tree, scope);
+        return listConjuncts(select).stream()
+                .filter(conjunct -> matchSubqueryTest(conjunct) == null)
+                .flatMap(conjunct -> Expressions.splitConjuncts(binder.bindCondition(conjunct)).stream())
+                .toList();
+    }
+
+    private Relation applySubqueryTests(SqlSelect select, FromItem from) {
+        Relation relation = from.relation();
+        for (SqlNode conjunct : listConjuncts(select)) {
+            SubqueryTest test = matchSubqueryTest(conjunct);
+            if (test != null) {
+                relation = joinSubquery(new FromItem(relation, from.scope()), test);
+            }
+        }
+        return relation;
+    }
+
+    private Relation joinSubquery(FromItem outer, SubqueryTest test) {
+        SqlCall call = test.call();
+        boolean isExists = call.getKind() == SqlKind.EXISTS;
+        if (!isExists && (test.isNegated() || call.getKind() == SqlKind.NOT_IN)) {
+            throw tree.createError(call, "NOT IN with a subquery is not supported; use NOT EXISTS");
+        }
+        SqlNode query = call.getOperandList().getLast();
+        if (!(query instanceof SqlSelect select)
+                || select.getGroup() != null
+                || select.getHaving() != null
+                || select.getQualify() != null) {
+            throw tree.createError(
+                    query,
+                    "a subquery in WHERE must be a plain SELECT ... FROM ... WHERE; move grouping, ordering and set"
+                            + " operations into its FROM clause");
+        }
+        FromItem inner = new FromBinder(queries).bindFromClause(select);
+        int outerCount = outer.relation().getColumnCount();
+        Scope scope = inner.scope()
+                .mapValues(value -> Expressions.shiftColumns(value, outerCount))
+                .withOuter(outer.scope());
+        List<Expression> conjuncts = new ArrayList<>(bindScalarConjuncts(select, scope));
+        // Binding the items refuses aggregates, with which the subquery would always have a row.
+        List<SelectItem> items = SelectItem.bindItems(tree, select, scope, new ExpressionBinder(tree, scope));
+        if (!isExists) {
+            if (items.size() != 1) {
+                throw tree.createError(select, "the subquery of IN must have one column, but has " + items.size());
+            }
+            Expression value = new ExpressionBinder(tree, outer.scope()).bindExpression(call.operand(0));
+            conjuncts.add(tree.getPosition(call)
+                    .locateErrors(() -> FunctionTable.bindCall(
+                            "=", List.of(value, items.getFirst().value()))));
+        }
+        JoinType type = test.isNegated() ? JoinType.ANTI : JoinType.SEMI;
+        return new Relation.Join(
+                outer.relation(), applySubqueryTests(select, inner), type, conjuncts, tree.getPosition(call));
+    }
+
+    private static List<SqlNode> listConjuncts(SqlSelect select) {
+        SqlNode where = select.getWhere();
+        return where == null ? List.of() : ExpressionBinder.flattenChain(where, SqlKind.AND);
+    }
+
+    private static @Nullable SubqueryTest matchSubqueryTest(SqlNode conjunct) {
+        boolean isNegated = false;
+        SqlNode node = conjunct;
+        while (node instanceof SqlCall negation && node.getKind() == SqlKind.NOT) {
+            isNegated = !isNegated;
+            node = negation.operand(0);
+        }
+        boolean isTest =
+                node.getKind() == SqlKind.EXISTS || node.getKind() == SqlKind.IN || node.getKind() == SqlKind.NOT_IN;
+        return isTest
+                        && node instanceof SqlCall call
+                        && call.getOperandList().getLast().isA(SqlKind.QUERY)
+                ? new SubqueryTest(call, isNegated)
+                : null;
+    }
+}

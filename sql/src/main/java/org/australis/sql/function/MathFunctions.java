@@ -1,0 +1,87 @@
+package org.australis.sql.function;
+
+import static org.australis.sql.function.FunctionTable.createCall;
+
+import java.util.List;
+import org.australis.core.schema.DataType;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.ScalarFunction;
+import org.australis.sql.logical.Literals;
+import org.australis.sql.logical.Types;
+import org.australis.sql.syntax.TypeParser;
+
+/** Mathematical and astronomical functions. */
+final class MathFunctions {
+    private static final List<ScalarFunction> UNARY_FUNCTIONS = List.of(
+            ScalarFunction.SQRT,
+            ScalarFunction.EXP,
+            ScalarFunction.LN,
+            ScalarFunction.LOG10,
+            ScalarFunction.SIN,
+            ScalarFunction.COS,
+            ScalarFunction.TAN,
+            ScalarFunction.ASIN,
+            ScalarFunction.ACOS,
+            ScalarFunction.ATAN,
+            ScalarFunction.DEGREES,
+            ScalarFunction.RADIANS);
+
+    private MathFunctions() {}
+
+    static void registerFunctions(FunctionTable table) {
+        UNARY_FUNCTIONS.forEach(function -> addDoubleFunction(table, function, 1));
+        addDoubleFunction(table, ScalarFunction.POWER, 2);
+        addDoubleFunction(table, ScalarFunction.ATAN2, 2);
+        addDoubleFunction(table, ScalarFunction.ANGULAR_SEPARATION, 4);
+        table.addAlias("POW", "POWER");
+        table.addFunction("PI", 0, 0, _ -> Literals.createDouble(Math.PI));
+        table.addFunction("SIGN", 1, 1, arguments -> {
+            Expression value = arguments.getNumber(0);
+            return createCall(ScalarFunction.SIGN, widenForCarry(value.type(), 0), List.of(value));
+        });
+        for (ScalarFunction function : List.of(ScalarFunction.FLOOR, ScalarFunction.CEIL)) {
+            table.addFunction(function.name(), 1, 2, arguments -> bindFloorOrCeiling(function, arguments));
+        }
+        for (ScalarFunction function : List.of(ScalarFunction.ROUND, ScalarFunction.TRUNCATE)) {
+            table.addFunction(function.name(), 1, 2, arguments -> {
+                DataType type = arguments.getNumber(0).type();
+                return createCall(
+                        function,
+                        widenForCarry(type, arguments.size() == 1 ? 0 : type.scale()),
+                        arguments.mapAll(index -> index == 0 ? arguments.getNumber(0) : arguments.getInteger(1)));
+            });
+        }
+        for (ScalarFunction function : List.of(ScalarFunction.HMS_TO_DEG, ScalarFunction.DMS_TO_DEG)) {
+            table.addFunction(
+                    function.name(),
+                    1,
+                    1,
+                    arguments -> createCall(function, DataType.DOUBLE, List.of(arguments.getText(0))));
+        }
+    }
+
+    private static void addDoubleFunction(FunctionTable table, ScalarFunction function, int argumentCount) {
+        table.addFunction(
+                function.name(),
+                argumentCount,
+                argumentCount,
+                arguments -> createCall(function, DataType.DOUBLE, arguments.mapAll(arguments::getDouble)));
+    }
+
+    private static Expression bindFloorOrCeiling(ScalarFunction function, Arguments arguments) {
+        if (arguments.size() == 2) {
+            return TimeFunctions.roundTimestamp(function, arguments);
+        }
+        Expression value = arguments.getNumber(0);
+        return createCall(function, widenForCarry(value.type(), 0), List.of(value));
+    }
+
+    /** Rounding a DECIMAL can add a digit before the decimal point. */
+    private static DataType widenForCarry(DataType type, int scale) {
+        if (type.kind() != DataType.Kind.DECIMAL) {
+            return type;
+        }
+        int precision = Math.min(Types.countIntegerDigits(type) + 1 + scale, TypeParser.MAX_DECIMAL_PRECISION);
+        return new DataType(DataType.Kind.DECIMAL, precision, scale, true);
+    }
+}

@@ -1,0 +1,70 @@
+package org.australis.sql.function;
+
+import static org.australis.sql.function.FunctionTable.createCall;
+
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.ScalarFunction;
+import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Literals;
+import org.australis.sql.logical.Types;
+import org.australis.sql.parse.IntervalParser;
+
+/** Functions of timestamps. All of them are exact to the nanosecond and use UTC. */
+final class TimeFunctions {
+    private static final DataType MICROSECOND_TIMESTAMP = new DataType(DataType.Kind.TIMESTAMP, 6, 0, true);
+    private static final List<String> FIELDS_WITH_FUNCTIONS =
+            List.of("YEAR", "QUARTER", "MONTH", "WEEK", "DAY", "HOUR", "MINUTE", "SECOND");
+    private static final List<String> FIELDS = Lists.concatenate(
+            FIELDS_WITH_FUNCTIONS,
+            List.of("DOY", "DOW", "ISODOW", "EPOCH", "MILLISECOND", "MICROSECOND", "NANOSECOND"));
+
+    private TimeFunctions() {}
+
+    static void registerFunctions(FunctionTable table) {
+        table.addFunction("EXTRACT", 2, 2, arguments -> extractField(arguments.getUnit(0), arguments.getTimestamp(1)));
+        for (String field : FIELDS_WITH_FUNCTIONS) {
+            table.addFunction(field, 1, 1, arguments -> extractField(field, arguments.getTimestamp(0)));
+        }
+        table.addFunction("TIMESTAMPADD", 3, 3, arguments -> {
+            Expression interval =
+                    FunctionTable.bindCall("*", List.of(getUnitInterval(arguments, 0), arguments.getNumber(1)));
+            return FunctionTable.bindCall("+", List.of(arguments.getTimestamp(2), interval));
+        });
+        table.addFunction("TIMESTAMPDIFF", 3, 3, arguments -> {
+            Expression difference =
+                    FunctionTable.bindCall("-", List.of(arguments.getTimestamp(2), arguments.getTimestamp(1)));
+            return createCall(
+                    ScalarFunction.DIVIDE, DataType.BIGINT, List.of(difference, getUnitInterval(arguments, 0)));
+        });
+        table.addFunction("FROM_MJD", 1, 1, arguments -> {
+            boolean isExact = arguments.hasKind(0, DataType.Kind.VARCHAR)
+                    || Types.isExact(arguments.get(0).type());
+            Expression value = isExact ? Types.castValue(arguments.get(0), DataType.VARCHAR) : arguments.getDouble(0);
+            return createCall(ScalarFunction.FROM_MJD, MICROSECOND_TIMESTAMP, List.of(value));
+        });
+    }
+
+    /** Binds {@code FLOOR(timestamp TO unit)} or the same form of CEIL. */
+    static Expression roundTimestamp(ScalarFunction function, Arguments arguments) {
+        Expression timestamp = arguments.getTimestamp(0);
+        if (arguments.getUnit(1).equals("WEEK")) {
+            throw AustralisException.invalid(function + " supports the units from NANOSECOND to DAY, but not WEEK");
+        }
+        return createCall(function, timestamp.type(), List.of(timestamp, getUnitInterval(arguments, 1)));
+    }
+
+    private static Expression getUnitInterval(Arguments arguments, int index) {
+        return Literals.createInterval(IntervalParser.getUnitLength(arguments.getUnit(index)));
+    }
+
+    private static Expression extractField(String field, Expression timestamp) {
+        if (!FIELDS.contains(field)) {
+            throw AustralisException.invalid(
+                    "EXTRACT does not support " + field + "; use one of " + String.join(", ", FIELDS));
+        }
+        return createCall(ScalarFunction.EXTRACT, DataType.BIGINT, List.of(Literals.createText(field), timestamp));
+    }
+}

@@ -1,0 +1,2 @@
+/** The SQL functions and operators: their argument checks, result types and translation. Errors carry no position. */
+package org.australis.sql.function;

@@ -1,0 +1,101 @@
+package org.australis.sql.logical;
+
+import java.util.List;
+import org.australis.core.schema.TableDefinition;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PlanNode;
+import org.australis.sql.syntax.Position;
+import org.jspecify.annotations.Nullable;
+
+/** A relational operator and its inputs. Expressions refer to input columns by index. Durations are nanoseconds. */
+public sealed interface Relation {
+    int getColumnCount();
+
+    /** A stream table or a reference table. */
+    record Table(TableDefinition definition) implements Relation {
+        @Override
+        public int getColumnCount() {
+            return definition.schema().size();
+        }
+    }
+
+    /** A filter and a projection. */
+    record Calc(Relation input, Selection selection) implements Relation {
+        @Override
+        public int getColumnCount() {
+            return selection.projections().size();
+        }
+    }
+
+    /** UNION ALL of inputs with equal column types. */
+    record Union(List<Relation> inputs) implements Relation {
+        @Override
+        public int getColumnCount() {
+            return inputs.getFirst().getColumnCount();
+        }
+    }
+
+    /** TUMBLE or HOP. It appends window_start and window_end. */
+    record Window(Relation input, Expression time, long slide, long size, Position position) implements Relation {
+        @Override
+        public int getColumnCount() {
+            return input.getColumnCount() + PlanNode.WINDOW_FIELDS.size();
+        }
+    }
+
+    /** SESSION. It appends window_start and window_end. */
+    record Session(Relation input, Expression time, List<Expression> keys, long gap, Position position)
+            implements Relation {
+        @Override
+        public int getColumnCount() {
+            return input.getColumnCount() + PlanNode.WINDOW_FIELDS.size();
+        }
+    }
+
+    /** GROUP BY or DISTINCT. The output is the keys, then the aggregates. */
+    record Aggregate(Relation input, List<Expression> keys, List<Aggregation> aggregations, Position position)
+            implements Relation {
+        @Override
+        public int getColumnCount() {
+            return keys.size() + aggregations.size();
+        }
+    }
+
+    /** Appends aggregates over one frame. */
+    record Over(Relation input, Frame frame, List<Aggregation> aggregations, Position position) implements Relation {
+        @Override
+        public int getColumnCount() {
+            return input.getColumnCount() + aggregations.size();
+        }
+    }
+
+    /** Appends ROW_NUMBER. */
+    record RowNumber(Relation input, List<Expression> keys, List<Ordering> order, Position position)
+            implements Relation {
+        @Override
+        public int getColumnCount() {
+            return input.getColumnCount() + 1;
+        }
+    }
+
+    /** A join. In {@code conjuncts}, the right input's columns follow the left input's. */
+    record Join(Relation left, Relation right, JoinType type, List<Expression> conjuncts, Position position)
+            implements Relation {
+        @Override
+        public int getColumnCount() {
+            boolean returnsRight = type == JoinType.INNER || type == JoinType.LEFT;
+            return left.getColumnCount() + (returnsRight ? right.getColumnCount() : 0);
+        }
+    }
+
+    /**
+     * The rows with equal {@code keys} and a {@code time} from {@code preceding} before the current row's up to it.
+     *
+     * @param time null if the frame is the whole partition
+     */
+    record Frame(List<Expression> keys, @Nullable Expression time, long preceding) {}
+
+    /** One ORDER BY term. */
+    record Ordering(Expression value, boolean descending, boolean nullsFirst) {}
+}

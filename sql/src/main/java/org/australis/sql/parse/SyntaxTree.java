@@ -1,0 +1,84 @@
+package org.australis.sql.parse;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.avatica.util.Quoting;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.australis.core.AustralisException;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Calcite's parse tree of one text, and the source positions of its nodes. */
+public final class SyntaxTree {
+    private static final int MAX_LISTED_TOKEN_COUNT = 6;
+    private static final SqlParser.Config CONFIG = SqlParser.config()
+            .withQuoting(Quoting.DOUBLE_QUOTE)
+            .withUnquotedCasing(Casing.UNCHANGED)
+            .withConformance(SqlConformanceEnum.LENIENT);
+
+    private final List<Token> tokensByLine;
+    private final SqlNode root;
+
+    private SyntaxTree(SqlText source, boolean isQuery) {
+        TokenRewriter.Result rewritten =
+                TokenRewriter.rewriteText(source, SqlParser.create("", CONFIG).getMetadata()::isReservedWord);
+        tokensByLine = rewritten.tokensByLine();
+        if (tokensByLine.size() == 1) {
+            throw source.start().createError("the SQL text is empty");
+        }
+        SqlParser parser = SqlParser.create(rewritten.text(), CONFIG);
+        try {
+            root = isQuery ? parser.parseQuery() : parser.parseExpression();
+        } catch (SqlParseException exception) {
+            throw translateError(exception);
+        }
+    }
+
+    public static SyntaxTree parseQuery(SqlText source) {
+        return new SyntaxTree(source, true);
+    }
+
+    public static SyntaxTree parseExpression(SqlText source) {
+        return new SyntaxTree(source, false);
+    }
+
+    public SqlNode getRoot() {
+        return root;
+    }
+
+    public Position getPosition(SqlNode node) {
+        return getToken(node.getParserPosition()).position();
+    }
+
+    public AustralisException createError(SqlNode node, String cause) {
+        return getPosition(node).createError(cause);
+    }
+
+    private Token getToken(@Nullable SqlParserPos position) {
+        int line = position == null ? 1 : position.getLineNum();
+        return tokensByLine.get(Math.clamp(line - 1, 0, tokensByLine.size() - 1));
+    }
+
+    private AustralisException translateError(SqlParseException exception) {
+        String message = Objects.requireNonNullElse(exception.getMessage(), "the text is nested too deeply");
+        boolean isAtEnd = message.startsWith("Encountered \"<EOF>\"");
+        Token token = isAtEnd ? tokensByLine.getLast() : getToken(exception.getPos());
+        if (!message.startsWith("Encountered") && !message.startsWith("Incorrect syntax")) {
+            String cause = message.lines().findFirst().orElse("").replaceAll(" at line \\d+, column \\d+", "");
+            return token.position().createError("syntax error: " + cause);
+        }
+        Collection<String> expected = exception.getExpectedTokenNames();
+        String hint = expected.isEmpty() || expected.size() > MAX_LISTED_TOKEN_COUNT
+                ? ""
+                : "; expected " + String.join(" or ", expected);
+        return token.position().createError("syntax error at " + token.formatForMessage() + hint);
+    }
+}

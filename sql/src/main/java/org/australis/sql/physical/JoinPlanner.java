@@ -1,0 +1,187 @@
+package org.australis.sql.physical;
+
+import static org.australis.sql.physical.OperatorPlanner.applySelection;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.ScalarFunction;
+import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Relation;
+import org.australis.sql.logical.Selection;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.time.RowTimes;
+
+/** Plans joins. A join of two streams must bound the difference of one time column of each. */
+final class JoinPlanner {
+    private final OperatorPlanner planner;
+
+    /** The bounds of a right time column minus a left one. */
+    private record Interval(int leftColumn, int rightColumn, long lower, long upper) {}
+
+    JoinPlanner(OperatorPlanner planner) {
+        this.planner = planner;
+    }
+
+    PlanNode planJoin(Relation.Join join, Selection request) {
+        if (isReferenceTable(join.left()) && !isReferenceTable(join.right())) {
+            return planSwappedJoin(join, request);
+        }
+        JoinConjuncts conjuncts = JoinConjuncts.classifyConjuncts(join, request.conjuncts());
+        Selection output = new Selection(conjuncts.above(), request.projections());
+        return isReferenceTable(join.right())
+                ? new ReferenceJoinPlanner(planner).planJoin(join, conjuncts, output)
+                : planIntervalJoin(join, conjuncts, output);
+    }
+
+    private static boolean isReferenceTable(Relation relation) {
+        return relation instanceof Relation.Calc calc
+                ? isReferenceTable(calc.input())
+                : relation instanceof Relation.Table table && table.definition().reference();
+    }
+
+    private PlanNode planSwappedJoin(Relation.Join join, Selection request) {
+        if (join.type() != JoinType.INNER) {
+            throw join.position()
+                    .createError(
+                            "a reference table cannot be the outer side of a join or of EXISTS, because its unmatched"
+                                    + " rows are never known; put the stream on that side");
+        }
+        int leftCount = join.left().getColumnCount();
+        int rightCount = join.right().getColumnCount();
+        UnaryOperator<Expression> swap = expression -> Expressions.mapColumnIndexes(
+                expression, index -> index < leftCount ? index + rightCount : index - leftCount);
+        return planJoin(
+                new Relation.Join(
+                        join.right(), join.left(), join.type(), Lists.map(join.conjuncts(), swap), join.position()),
+                request.mapExpressions(swap));
+    }
+
+    private PlanNode planIntervalJoin(Relation.Join join, JoinConjuncts conjuncts, Selection output) {
+        int leftCount = join.left().getColumnCount();
+        List<JoinKey> keys = new ArrayList<>();
+        List<TimeConstraint> constraints = new ArrayList<>();
+        List<Expression> residual = new ArrayList<>();
+        for (Expression conjunct : conjuncts.condition()) {
+            TimeConstraint constraint = TimeConstraint.matchConstraint(conjunct, leftCount);
+            JoinKey key = JoinKey.matchKey(conjunct, leftCount);
+            if (constraint != null) {
+                constraints.add(constraint);
+            }
+            if (key != null) {
+                keys.add(key);
+            } else {
+                residual.add(conjunct);
+            }
+        }
+        List<Expression> later = Lists.concatenate(residual, output.listExpressions());
+        InputColumns leftColumns = new InputColumns(
+                leftCount,
+                later,
+                Lists.concatenate(Lists.map(keys, JoinKey::left), Lists.map(constraints, TimeConstraint::left)));
+        InputColumns rightColumns = new InputColumns(
+                join.right().getColumnCount(),
+                Lists.map(later, expression -> Expressions.shiftColumns(expression, -leftCount)),
+                Lists.concatenate(Lists.map(keys, JoinKey::right), Lists.map(constraints, TimeConstraint::right)));
+        List<PlanNode> inputs = planInputs(
+                planner.fuseCalcs(join.left(), leftColumns.createSelection(conjuncts.left())),
+                planner.fuseCalcs(join.right(), rightColumns.createSelection(conjuncts.right())));
+
+        List<Interval> stated = Lists.map(
+                constraints,
+                item -> new Interval(
+                        leftColumns.getIndex(item.left()),
+                        rightColumns.getIndex(item.right()),
+                        item.lower(),
+                        item.upper()));
+        Interval interval = chooseInterval(stated, inputs, join.position());
+        for (int index = 0; index < stated.size(); index++) {
+            if (stated.get(index).leftColumn() == interval.leftColumn()
+                    && stated.get(index).rightColumn() == interval.rightColumn()) {
+                residual.removeAll(List.of(constraints.get(index).conjunct()));
+            }
+        }
+        UnaryOperator<Expression> remap = expression -> Expressions.mapColumnIndexes(
+                expression,
+                index -> index < leftCount
+                        ? leftColumns.mapOutputIndex(index)
+                        : leftColumns.size() + rightColumns.mapOutputIndex(index - leftCount));
+        PlanNode node = new PlanNode.IntervalJoin(
+                inputs.getFirst(),
+                inputs.getLast(),
+                join.type(),
+                leftColumns.getIndexes(Lists.map(keys, JoinKey::left)),
+                rightColumns.getIndexes(Lists.map(keys, JoinKey::right)),
+                planner.requireTimeColumn(inputs.getFirst(), interval.leftColumn(), "a join", join.position()),
+                planner.requireTimeColumn(inputs.getLast(), interval.rightColumn(), "a join", join.position()),
+                interval.lower(),
+                interval.upper(),
+                Expressions.combineConjuncts(Lists.map(residual, remap)));
+        return applySelection(node, output.mapExpressions(remap));
+    }
+
+    /** Plans both inputs. Those of a self-join select from one plan, which has the rows and columns that either needs. */
+    private List<PlanNode> planInputs(Relation.Calc left, Relation.Calc right) {
+        if (!left.input().equals(right.input())) {
+            return Lists.map(List.of(left, right), side -> planner.planRelation(side.input(), side.selection()));
+        }
+        List<Expression> common =
+                Lists.filter(left.selection().conjuncts(), right.selection().conjuncts()::contains);
+        List<Selection> sides =
+                Lists.map(List.of(left, right), side -> side.selection().removeConjuncts(common));
+        List<Expression> sharedConjuncts = new ArrayList<>(common);
+        if (sides.stream().noneMatch(side -> side.conjuncts().isEmpty())) {
+            sharedConjuncts.add(Expressions.combineOperands(
+                    ScalarFunction.OR,
+                    Lists.map(sides, side -> Expressions.combineOperands(ScalarFunction.AND, side.conjuncts()))));
+        }
+        InputColumns columns = new InputColumns(
+                left.input().getColumnCount(),
+                Lists.concatenate(
+                        sides.getFirst().listExpressions(), sides.getLast().listExpressions()),
+                List.of());
+        PlanNode shared = planner.planRelation(left.input(), columns.createSelection(sharedConjuncts));
+        return Lists.map(sides, side -> applySelection(shared, side.mapExpressions(columns::mapExpression)));
+    }
+
+    /** Returns the narrowest interval that the stated ones and the relations within each input imply together. */
+    private Interval chooseInterval(List<Interval> stated, List<PlanNode> inputs, Position position) {
+        RowTimes left = planner.getTimes(inputs.getFirst());
+        RowTimes right = planner.getTimes(inputs.getLast());
+        RowTimes pairs = RowTimes.createProduct(left, right);
+        int offset = inputs.getFirst().schema().size();
+        for (Interval interval : stated) {
+            if (!pairs.restrictDifference(offset + interval.rightColumn(), interval.leftColumn(), interval.upper())
+                    || !pairs.restrictDifference(
+                            interval.leftColumn(), offset + interval.rightColumn(), -interval.lower())) {
+                throw position.createError(
+                        "no pair of rows can satisfy the time bounds of the join; check their order and signs");
+            }
+        }
+        Optional<Interval> narrowest = stated.stream()
+                .filter(item -> left.isBounded(item.leftColumn()) && right.isBounded(item.rightColumn()))
+                .map(item -> new Interval(
+                        item.leftColumn(),
+                        item.rightColumn(),
+                        -pairs.getMaxDifference(item.leftColumn(), offset + item.rightColumn()),
+                        pairs.getMaxDifference(offset + item.rightColumn(), item.leftColumn())))
+                .filter(item -> RowTimes.isUsableDuration(item.lower()) && RowTimes.isUsableDuration(item.upper()))
+                .min(Comparator.comparingLong(item -> item.upper() - item.lower()));
+        if (narrowest.isPresent()) {
+            return narrowest.get();
+        }
+        for (Interval interval : stated) {
+            planner.requireTimeColumn(inputs.getFirst(), interval.leftColumn(), "a join", position);
+            planner.requireTimeColumn(inputs.getLast(), interval.rightColumn(), "a join", position);
+        }
+        throw position.createError(
+                "the join has no lower and upper time bound, so its state would grow without bound; add"
+                        + " a conjunct such as b.ts BETWEEN a.ts - INTERVAL '1' SECOND AND a.ts + INTERVAL '1' SECOND");
+    }
+}

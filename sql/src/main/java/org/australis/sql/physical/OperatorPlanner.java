@@ -1,0 +1,157 @@
+package org.australis.sql.physical;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.Expression.ColumnReference;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.TimeColumn;
+import org.australis.sql.explain.ExpressionFormatter;
+import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Relation;
+import org.australis.sql.logical.Selection;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.time.RowTimes;
+import org.australis.sql.time.TimeAnalysis;
+
+/** Plans relations, and holds what the planners of the individual operators share. */
+public final class OperatorPlanner {
+    private static final int MAX_NAME_LENGTH = 48;
+
+    private final Position queryPosition;
+    private final List<TableDefinition> tables = new ArrayList<>();
+    private final List<String> referenceTables = new ArrayList<>();
+    private final TimeAnalysis times = new TimeAnalysis(tables::get);
+
+    private OperatorPlanner(Position queryPosition) {
+        this.queryPosition = queryPosition;
+    }
+
+    public static OperatorTree planQuery(Relation relation, Schema schema, Position position) {
+        OperatorPlanner planner = new OperatorPlanner(position);
+        PlanNode root = planner.planRelation(relation, new Selection(List.of(), Expressions.referenceColumns(schema)));
+        return new OperatorTree(root, planner.tables, List.copyOf(planner.referenceTables), planner.times);
+    }
+
+    /** Returns a plan whose output is exactly {@code request} applied to {@code relation}. */
+    PlanNode planRelation(Relation relation, Selection request) {
+        return switch (relation) {
+            case Relation.Calc calc -> planRelation(calc.input(), composeSelections(request, calc.selection()));
+            case Relation.Table table -> planTable(table.definition(), request);
+            case Relation.Union union -> planUnion(union, request);
+            case Relation.Window window -> new WindowPlanner(this).planWindow(window, request);
+            case Relation.Session session -> new WindowPlanner(this).planSession(session, request);
+            case Relation.Over over -> new WindowPlanner(this).planOver(over, request);
+            case Relation.RowNumber rowNumber -> new TopNPlanner(this).planTopN(rowNumber, request);
+            case Relation.Aggregate aggregate -> new AggregatePlanner(this).planAggregate(aggregate, request);
+            case Relation.Join join -> new JoinPlanner(this).planJoin(join, request);
+        };
+    }
+
+    /** Merges {@code selection} with all the filters and projections at the top of {@code relation}. */
+    Relation.Calc fuseCalcs(Relation relation, Selection selection) {
+        return relation instanceof Relation.Calc calc
+                ? fuseCalcs(calc.input(), composeSelections(selection, calc.selection()))
+                : new Relation.Calc(relation, selection);
+    }
+
+    void addReferenceTable(String name) {
+        Lists.addIfAbsent(referenceTables, name);
+    }
+
+    RowTimes getTimes(PlanNode node) {
+        return times.getTimes(node);
+    }
+
+    /** Refuses a column that cannot be the time column of {@code operatorName}. */
+    TimeColumn requireTimeColumn(PlanNode input, int column, String operatorName, Position position) {
+        RowTimes inputTimes = getTimes(input);
+        if (!inputTimes.isBounded(column)) {
+            throw position.createError(
+                    "'" + input.schema().getField(column).name() + "' cannot be the time column of "
+                            + operatorName
+                            + ", because it can be NULL or arbitrarily far from the time at which its row is known;"
+                            + " use a table's time column, or window_start, window_end or window_time (after SESSION: window_end)");
+        }
+        return new TimeColumn(column, inputTimes.getMaxOffset(column));
+    }
+
+    /** Returns the key that determines earliest when a group is complete, and refuses keys that have no time column. */
+    TimeColumn requireTimeKey(PlanNode input, List<Integer> keys, String clause, Position position) {
+        RowTimes inputTimes = getTimes(input);
+        return keys.stream()
+                .filter(inputTimes::isBounded)
+                .min(Comparator.comparingLong(key -> inputTimes.getMaxOffset(key) - inputTimes.getMinOffset(key)))
+                .map(key -> new TimeColumn(key, inputTimes.getMaxOffset(key)))
+                .orElseThrow(
+                        () -> position.createError(clause + " includes no time column, so no group is ever complete"
+                                + " and the state would grow without bound; include window_start and window_end of TUMBLE, HOP or"
+                                + " SESSION"));
+    }
+
+    /**
+     * Returns the conjuncts that keep or drop whole groups of the given key columns, and so can be evaluated first. A DOUBLE
+     * key is excluded because 0.0 and -0.0 share a group although an expression can tell them apart.
+     */
+    static List<Expression> listKeyConjuncts(List<Expression> conjuncts, List<Expression> keys) {
+        List<Expression> safeKeys = Lists.filter(
+                keys, key -> key instanceof ColumnReference && key.type().kind() != DataType.Kind.DOUBLE);
+        Set<Integer> indexes = Expressions.collectColumns(safeKeys).keySet();
+        return Lists.filter(conjuncts, conjunct -> Expressions.referencesOnly(conjunct, indexes::contains));
+    }
+
+    /** Returns {@code input} with the selection applied, or {@code input} itself if the selection changes nothing. */
+    static PlanNode applySelection(PlanNode input, Selection selection) {
+        Schema schema = input.schema();
+        List<Integer> indexes = Lists.map(
+                selection.projections(),
+                projection -> projection instanceof ColumnReference column ? column.index() : -1);
+        if (selection.conjuncts().isEmpty() && indexes.equals(Lists.createRange(0, schema.size()))) {
+            return input;
+        }
+        List<Field> fields = Lists.map(
+                selection.projections(),
+                projection -> new Field(
+                        abbreviateName(ExpressionFormatter.formatExpression(projection, schema)), projection.type()));
+        return new PlanNode.Calc(
+                input,
+                Expressions.combineConjuncts(selection.conjuncts()),
+                selection.projections(),
+                new Schema(fields));
+    }
+
+    /** Shortens the generated name of an intermediate column, which only EXPLAIN shows. */
+    static String abbreviateName(String name) {
+        return name.codePointCount(0, name.length()) <= MAX_NAME_LENGTH
+                ? name
+                : name.substring(0, name.offsetByCodePoints(0, MAX_NAME_LENGTH)) + "...";
+    }
+
+    private Selection composeSelections(Selection outer, Selection inner) {
+        return queryPosition.locateErrors(() -> outer.composeWith(inner));
+    }
+
+    private PlanNode planTable(TableDefinition table, Selection request) {
+        if (table.reference()) {
+            throw queryPosition.createError("reference table '" + table.name() + "' has no event time; it can only be"
+                    + " filtered, projected and joined to a stream table, and not as the outer side of the join");
+        }
+        return applySelection(new PlanNode.Input(Lists.addIfAbsent(tables, table), table.schema()), request);
+    }
+
+    private PlanNode planUnion(Relation.Union union, Selection request) {
+        List<PlanNode> inputs = new ArrayList<>();
+        for (Relation input : union.inputs()) {
+            PlanNode node = planRelation(input, request);
+            inputs.addAll(node instanceof PlanNode.Union nested ? nested.inputs() : List.of(node));
+        }
+        return new PlanNode.Union(List.copyOf(inputs));
+    }
+}

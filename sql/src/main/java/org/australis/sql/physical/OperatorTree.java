@@ -1,0 +1,14 @@
+package org.australis.sql.physical;
+
+import java.util.List;
+import org.australis.core.schema.TableDefinition;
+import org.australis.engine.plan.PlanNode;
+import org.australis.sql.time.TimeAnalysis;
+
+/**
+ * A whole query as one tree of operators.
+ *
+ * @param tables the stream table that each input port reads
+ */
+public record OperatorTree(
+        PlanNode root, List<TableDefinition> tables, List<String> referenceTables, TimeAnalysis times) {}

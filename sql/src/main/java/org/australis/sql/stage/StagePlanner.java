@@ -1,0 +1,66 @@
+package org.australis.sql.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.physical.OperatorTree;
+import org.australis.sql.statement.PlannerOptions;
+
+/** Builds a {@link QueryPlan} from an operator tree, and collects its scans and stages in topological order. */
+public final class StagePlanner {
+    private final OperatorTree tree;
+    private final PlannerOptions options;
+    private final List<QueryPlan.Scan> scans = new ArrayList<>();
+    private final List<QueryPlan.Stage> stages = new ArrayList<>();
+
+    private StagePlanner(OperatorTree tree, PlannerOptions options) {
+        this.tree = tree;
+        this.options = options;
+    }
+
+    public static QueryPlan planStages(OperatorTree tree, Schema schema, PlannerOptions options) {
+        StagePlanner planner = new StagePlanner(tree, options);
+        QueryPlan.StageInput last = planner.addProducer(tree.root(), List.of());
+        if (last.scan() || planner.stages.getLast().partitionCount() > 1) {
+            PlanNode merge = new PlanNode.Input(0, tree.root().schema());
+            planner.stages.add(new QueryPlan.Stage(List.of(last), merge, 1, 0, List.of()));
+        }
+        return new QueryPlan(schema, List.copyOf(planner.scans), List.copyOf(planner.stages), tree.referenceTables());
+    }
+
+    /** Adds the scan or stage that ends in {@code node}, after everything that it reads. */
+    QueryPlan.StageInput addProducer(PlanNode node, List<Integer> outputKeys) {
+        if (PlanNodes.isScan(node)) {
+            return addScan(node, 0, outputKeys);
+        }
+        QueryPlan.Stage stage = new StageBuilder(this, options, tree.times()).buildStage(node, outputKeys);
+        stages.add(stage);
+        return new QueryPlan.StageInput(false, stages.size() - 1);
+    }
+
+    /** Adds a scan. {@code root} is a chain of operators over one table. */
+    QueryPlan.StageInput addScan(PlanNode root, long lookback, List<Integer> outputKeys) {
+        PlanNode leaf = root;
+        while (!leaf.inputs().isEmpty()) {
+            leaf = leaf.inputs().getFirst();
+        }
+        TableDefinition table = tree.tables().get(((PlanNode.Input) leaf).port());
+        scans.add(new QueryPlan.Scan(
+                table.name(),
+                StreamPruning.derivePredicate(root, table),
+                connectToFirstPort(root),
+                lookback,
+                outputKeys));
+        return new QueryPlan.StageInput(true, scans.size() - 1);
+    }
+
+    private static PlanNode connectToFirstPort(PlanNode node) {
+        return node instanceof PlanNode.Input input
+                ? new PlanNode.Input(0, input.schema())
+                : PlanNodes.replaceInputs(
+                        node, List.of(connectToFirstPort(node.inputs().getFirst())));
+    }
+}

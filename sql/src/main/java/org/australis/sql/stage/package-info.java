@@ -1,0 +1,2 @@
+/** Divides an operator tree into regional scans and key-partitioned stages. */
+package org.australis.sql.stage;

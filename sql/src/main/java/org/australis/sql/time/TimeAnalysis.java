@@ -1,0 +1,196 @@
+package org.australis.sql.time;
+
+import static org.australis.sql.time.RowTimes.UNTRACKED;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.TimeColumn;
+import org.australis.sql.logical.Lists;
+
+/**
+ * Derives the {@link RowTimes} of each operator of a plan that is not yet divided into stages, from the result times that
+ * {@link PlanNode} specifies. Placement and parallelism are applied later, so they cannot change a result time.
+ */
+public final class TimeAnalysis {
+    private final IntFunction<TableDefinition> tablesByPort;
+    private final IdentityHashMap<PlanNode, RowTimes> cache = new IdentityHashMap<>();
+
+    public TimeAnalysis(IntFunction<TableDefinition> tablesByPort) {
+        this.tablesByPort = tablesByPort;
+    }
+
+    public RowTimes getTimes(PlanNode node) {
+        RowTimes times = cache.get(node);
+        if (times == null) {
+            times = deriveTimes(node);
+            cache.put(node, times);
+        }
+        return times;
+    }
+
+    private RowTimes deriveTimes(PlanNode node) {
+        return switch (node) {
+            case PlanNode.Input input -> RowTimes.forTable(tablesByPort.apply(input.port()));
+            case PlanNode.Calc calc -> {
+                RowTimes times = getTimes(calc.input()).copy();
+                yield times.selectVariables(
+                        Lists.map(calc.projections(), times::addExpression), times.listResultVariables());
+            }
+            case PlanNode.Union union -> RowTimes.mergeAlternatives(Lists.map(union.inputs(), this::getTimes));
+            case PlanNode.WindowAssign window ->
+                assignWindows(getTimes(window.input()), window.timeColumn(), window.slide(), window.size());
+            case PlanNode.SessionAssign session -> assignSessions(session);
+            case PlanNode.WindowAggregate aggregate -> {
+                int start = aggregate.input().schema().size();
+                yield groupRows(
+                        assignWindows(
+                                getTimes(aggregate.input()),
+                                aggregate.timeColumn(),
+                                aggregate.slide(),
+                                aggregate.size()),
+                        new TimeColumn(start + 1, aggregate.delay()),
+                        Lists.concatenate(List.of(start, start + 1), aggregate.keys()),
+                        aggregate.calls(),
+                        0);
+            }
+            case PlanNode.GroupAggregate aggregate ->
+                groupRows(getTimes(aggregate.input()), aggregate.time(), aggregate.keys(), aggregate.calls(), 0);
+            case PlanNode.Over over ->
+                groupRows(
+                        getTimes(over.input()), over.time(), listColumns(over.input()), over.calls(), over.preceding());
+            case PlanNode.TopN topN ->
+                padColumns(
+                        groupRows(getTimes(topN.input()), topN.time(), listColumns(topN.input()), List.of(), 0), topN);
+            case PlanNode.IntervalJoin join -> joinRows(join);
+            case PlanNode.ReferenceJoin join -> padColumns(getTimes(join.input()), join);
+        };
+    }
+
+    private static RowTimes assignWindows(RowTimes input, int timeColumn, long slide, long size) {
+        RowTimes times = input.copy();
+        TimeBounds bounds = times.getBounds();
+        int start = bounds.addRelative(times.getVariable(timeColumn), 1 - size, 0, slide);
+        List<Integer> windowVariables = List.of(start, bounds.addShifted(start, size));
+        return times.selectVariables(
+                Lists.concatenate(times.listColumnVariables(), windowVariables), times.listResultVariables());
+    }
+
+    /** A session can be arbitrarily long, so only window_end stays bounded. */
+    private RowTimes assignSessions(PlanNode.SessionAssign session) {
+        RowTimes times = getTimes(session.input()).copy();
+        TimeBounds bounds = times.getBounds();
+        int time = times.getVariable(session.time().index());
+        long grid = bounds.getGrid(time);
+        int start = bounds.addRelative(time, -TimeBounds.UNBOUNDED, 0, grid);
+        int end = bounds.addRelative(
+                time, session.gap(), TimeBounds.UNBOUNDED, TimeBounds.computeGcd(grid, session.gap()));
+        int result = bounds.addShifted(end, session.time().maxOffset());
+        return times.selectVariables(
+                Lists.concatenate(times.listColumnVariables(), List.of(start, end)), List.of(result));
+    }
+
+    /** Derives the output of an operator that emits {@code columns} and aggregates when the column {@code time} is complete. */
+    private static RowTimes groupRows(
+            RowTimes input, TimeColumn time, List<Integer> columns, List<AggregateCall> calls, long preceding) {
+        RowTimes times = input.copy();
+        TimeBounds bounds = times.getBounds();
+        int timeVariable = times.getVariable(time.index());
+        List<Integer> variables = new ArrayList<>(Lists.map(columns, times::getVariable));
+        for (AggregateCall call : calls) {
+            boolean isExtreme = call.kind() == AggregateCall.Kind.MIN || call.kind() == AggregateCall.Kind.MAX;
+            if (isExtreme && times.isTracked(call.argument())) {
+                // The value is that of some row of the group or frame.
+                long below = Timestamps.add(times.getMaxDifference(time.index(), call.argument()), preceding);
+                long above = times.getMaxDifference(call.argument(), time.index());
+                variables.add(bounds.addRelative(timeVariable, -below, above, times.getGrid(call.argument())));
+            } else {
+                variables.add(UNTRACKED);
+            }
+        }
+        return times.selectVariables(variables, List.of(bounds.addShifted(timeVariable, time.maxOffset())));
+    }
+
+    private RowTimes joinRows(PlanNode.IntervalJoin join) {
+        RowTimes left = getTimes(join.left());
+        int leftCount = join.left().schema().size();
+        int leftTime = join.leftTime().index();
+        int rightTime = leftCount + join.rightTime().index();
+        RowTimes pairs = RowTimes.createProduct(left, getTimes(join.right()));
+        pairs.restrictDifference(rightTime, leftTime, join.upper());
+        pairs.restrictDifference(leftTime, rightTime, -join.lower());
+        RowTimes matched =
+                pairs.selectVariables(pairs.listColumnVariables().subList(0, leftCount), pairs.listResultVariables());
+        RowTimes copy = left.copy();
+        int expiry = copy.getBounds()
+                .addShifted(
+                        copy.getVariable(leftTime),
+                        join.upper() + join.rightTime().maxOffset());
+        RowTimes unmatched = copy.selectVariables(
+                copy.listColumnVariables(), Lists.concatenate(copy.listResultVariables(), List.of(expiry)));
+        return switch (join.type()) {
+            case INNER -> pairs;
+            case SEMI -> matched;
+            case ANTI -> unmatched;
+            case LEFT -> padColumns(RowTimes.mergeAlternatives(List.of(matched, unmatched)), join);
+        };
+    }
+
+    /** Appends untracked columns up to the column count of {@code node}. */
+    private static RowTimes padColumns(RowTimes times, PlanNode node) {
+        List<Integer> variables = times.listColumnVariables();
+        return times.selectVariables(
+                Lists.concatenate(variables, Collections.nCopies(node.schema().size() - variables.size(), UNTRACKED)),
+                times.listResultVariables());
+    }
+
+    private static List<Integer> listColumns(PlanNode node) {
+        return Lists.createRange(0, node.schema().size());
+    }
+
+    /**
+     * Returns how much earlier than an output row's result time the result time of an input row that affects it can be,
+     * or {@code Timestamps.END}.
+     */
+    public long computeLookback(PlanNode node) {
+        return switch (node) {
+            case PlanNode.Input _,
+                    PlanNode.Calc _,
+                    PlanNode.Union _,
+                    PlanNode.WindowAssign _,
+                    PlanNode.ReferenceJoin _ -> 0;
+            case PlanNode.SessionAssign _ -> Timestamps.END;
+            case PlanNode.WindowAggregate aggregate ->
+                aggregate.size()
+                        + aggregate.delay()
+                        - getTimes(aggregate.input()).getMinOffset(aggregate.timeColumn());
+            case PlanNode.GroupAggregate aggregate -> computeOffsetRange(aggregate.input(), aggregate.time());
+            case PlanNode.TopN topN -> computeOffsetRange(topN.input(), topN.time());
+            case PlanNode.Over over -> over.preceding() + computeOffsetRange(over.input(), over.time());
+            case PlanNode.IntervalJoin join -> computeJoinLookback(join);
+        };
+    }
+
+    private long computeOffsetRange(PlanNode input, TimeColumn time) {
+        return time.maxOffset() - getTimes(input).getMinOffset(time.index());
+    }
+
+    /** Compares the ranges of the two inputs' result times, both relative to the left time column. */
+    private long computeJoinLookback(PlanNode.IntervalJoin join) {
+        long leftFirst = getTimes(join.left()).getMinOffset(join.leftTime().index());
+        long leftLast = join.leftTime().maxOffset();
+        long rightFirst = join.lower()
+                + getTimes(join.right()).getMinOffset(join.rightTime().index());
+        long rightLast = join.upper() + join.rightTime().maxOffset();
+        return join.type() == JoinType.INNER
+                ? Math.max(rightLast - leftFirst, leftLast - rightFirst)
+                : Math.max(leftLast, rightLast) - Math.min(leftFirst, rightFirst);
+    }
+}
