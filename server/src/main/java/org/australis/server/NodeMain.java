@@ -35,6 +35,7 @@ public final class NodeMain {
         properties.putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         properties.putIfAbsent("org.slf4j.simpleLogger.showShortLogName", "true");
         properties.putIfAbsent("org.slf4j.simpleLogger.log.org.australis", "info");
+        properties.putIfAbsent("org.slf4j.simpleLogger.log.io.microraft", "warn");
         Logger logger = LoggerFactory.getLogger(NodeMain.class);
         int exitCode = 1;
         try {

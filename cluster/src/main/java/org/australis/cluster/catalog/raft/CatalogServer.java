@@ -87,7 +87,10 @@ final class CatalogServer {
             if (state.getVersion() > publishedState.getVersion()) {
                 publishedState = state;
             }
-            publishedLeader = leader;
+            if (!leader.equals(publishedLeader)) {
+                LOG.info("the catalog leader is {}", leader.isEmpty() ? "unknown" : leader);
+                publishedLeader = leader;
+            }
             watchers.forEach(Watcher::sendUpdate);
         });
         if (replica != null) {
