@@ -1,0 +1,132 @@
+package org.australis.cluster.ingest.admission;
+
+import org.australis.core.AustralisException;
+import java.util.List;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.replication.Member;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.ingest.state.PartitionState;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.core.time.Span;
+import org.australis.cluster.ingest.state.StreamProgress;
+import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.cluster.ingest.StreamState;
+import org.australis.core.time.Timestamps;
+/** The primary's rule for segments: the first content logged for a span wins. */
+public final class Sequencer {
+    /** Below this much free disk space, only segments that extend a contiguous prefix are logged, so queries can drain. */
+    private static final long RESERVED_BYTES = 256 << 20;
+    /** Below this much, no rows are logged. The rest is for control entries and checkpoints. */
+    private static final long CONTROL_RESERVED_BYTES = 64 << 20;
+
+    private final Member member;
+    private long usableBytes = Long.MAX_VALUE;
+
+    public Sequencer(Member member) {
+        this.member = member;
+    }
+
+    public void setUsableBytes(long bytes) {
+        usableBytes = bytes;
+    }
+
+    boolean isDiskNearlyFull() {
+        return usableBytes < RESERVED_BYTES;
+    }
+
+    /**
+     * Appends those parts of a segment that the log lacks, if the other parts equal the log. Otherwise appends nothing.
+     *
+     * @return null, or a CONFLICT that holds once the present log is committed, or UNAVAILABLE to have it sent again
+     */
+    public @Nullable AustralisException admit(Primary primary, SegmentRows source, long originNanos) {
+        PartitionStore store = member.getStore();
+        PartitionState logged = store.getLogged();
+        LogEntry.Segment segment = source.segment();
+        for (StreamSpan overlap : StreamSpan.collect(
+                segment.streams(), stream -> logged.getStream(stream).getCoverage().intersect(segment.from(), segment.to()))) {
+            AustralisException refusal = compareOverlap(source, overlap);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        List<StreamSpan> gaps = logged.findGaps(segment.streams(), segment.from(), segment.to());
+        for (StreamSpan gap : gaps) {
+            AustralisException refusal = checkGap(segment, gap);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        for (StreamSpan gap : gaps) {
+            SegmentRows piece = source.cut(gap, store.getColumns());
+            primary.append(piece.encoded(), piece.rows(), originNanos);
+            usableBytes -= piece.encoded().bytes().length;
+        }
+        return null;
+    }
+
+    private @Nullable AustralisException checkGap(LogEntry.Segment segment, StreamSpan gap) {
+        boolean extendsPrefix = false;
+        for (int index = gap.streams().nextSetBit(0); index >= 0; index = gap.streams().nextSetBit(index + 1)) {
+            StreamProgress stream = member.getStore().getLogged().getStream(index);
+            if (stream.getState() == StreamState.PAUSED) {
+                return createError(AustralisException.Code.CONFLICT, segment, stream, "the stream is paused");
+            }
+            extendsPrefix |= stream.getCoverage().getFrontier() == gap.from();
+        }
+        if (segment.rowCount() > 0 && usableBytes < (extendsPrefix ? CONTROL_RESERVED_BYTES : RESERVED_BYTES)) {
+            return new AustralisException(AustralisException.Code.UNAVAILABLE, "the disk of the primary is full");
+        }
+        return null;
+    }
+
+    private @Nullable AustralisException compareOverlap(SegmentRows source, StreamSpan overlap) {
+        PartitionStore store = member.getStore();
+        LogEntry.Segment segment = source.segment();
+        List<StreamProgress> streams = overlap.streams().stream().mapToObj(store.getLogged()::getStream).toList();
+        // Outside these times neither side has rows, so a long empty overlap costs no reading.
+        long firstRowTime = segment.firstRowTime();
+        long rowsEnd = segment.rowsEnd();
+        for (StreamProgress stream : streams) {
+            firstRowTime = Math.min(firstRowTime, stream.getFirstRowTime());
+            rowsEnd = Math.max(rowsEnd, stream.getRowsEnd());
+        }
+        StreamSpan part = new StreamSpan(overlap.streams(), Math.max(overlap.from(), firstRowTime), Math.min(overlap.to(), rowsEnd));
+        if (part.from() >= part.to()) {
+            return null;
+        }
+        long retainedFrom = store.getLog().getRetainedFrom();
+        if (part.from() < retainedFrom) {
+            return createError(
+                    member.isHistoryComplete() ? AustralisException.Code.CONFLICT : AustralisException.Code.UNAVAILABLE,
+                    segment,
+                    streams.getFirst(),
+                    "it overlaps committed rows before " + Timestamps.format(retainedFrom) + ", which are no longer retained");
+        }
+        return store.hasEqualRows(part, source)
+                ? null
+                : createError(AustralisException.Code.CONFLICT, segment, streams.getFirst(), describeConflict(streams.getFirst(), overlap));
+    }
+
+    private static String describeConflict(StreamProgress stream, StreamSpan overlap) {
+        List<Span> abandonedSpans = stream.getAbandonedSpans().intersect(overlap.from(), overlap.to());
+        if (!abandonedSpans.isEmpty()) {
+            return "the span " + abandonedSpans.getFirst() + " was abandoned when the stream was paused or closed";
+        }
+        String cause = "other rows are already committed for " + new Span(overlap.from(), overlap.to());
+        return switch (stream.getState()) {
+            case ACTIVE -> cause;
+            case PAUSED -> cause + ", and the stream is paused";
+            case CLOSED -> cause + ", and the stream is closed";
+        };
+    }
+
+    private static AustralisException createError(
+            AustralisException.Code code, LogEntry.Segment segment, StreamProgress stream, String cause) {
+        return new AustralisException(
+                code,
+                "segment " + new Span(segment.from(), segment.to()) + " of stream '" + stream.getDefinition().name() + "': " + cause);
+    }
+}

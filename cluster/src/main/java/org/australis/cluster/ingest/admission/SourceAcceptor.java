@@ -1,0 +1,67 @@
+package org.australis.cluster.ingest.admission;
+
+import org.australis.core.AustralisException;
+import org.australis.protocol.source.MemberMessage;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.session.SessionHandler;
+import org.australis.protocol.source.SourceMessage;
+import org.australis.engine.expression.Term;
+import org.australis.core.wire.WireReader;
+/** Handles a session that a source has opened, and routes it to the gateway of its partition. */
+public final class SourceAcceptor implements SessionHandler {
+    /** The partitions that a node knows. */
+    public interface Directory {
+        @Nullable
+        SourceGateway findGateway(PartitionId id);
+
+        @Nullable
+        PartitionEntry findEntry(PartitionId id);
+    }
+
+    private final Directory directory;
+    private @Nullable PartitionId id;
+    private @Nullable SourceGateway gateway;
+
+    public SourceAcceptor(Directory directory) {
+        this.directory = directory;
+    }
+
+    @Override
+    public void onMessage(Session session, WireReader reader) {
+        SourceMessage message = SourceMessage.read(reader);
+        if (message instanceof SourceMessage.Hello hello) {
+            id = new PartitionId(hello.table(), hello.region());
+            gateway = directory.findGateway(id);
+        }
+        if (id == null) {
+            throw AustralisException.corrupt("the first message of source '" + session.getPeerName() + "' is not a hello");
+        }
+        if (gateway == null || !gateway.equals(directory.findGateway(id))) {
+            PartitionEntry entry = directory.findEntry(id);
+            if (entry != null) {
+                session.send(new MemberMessage.Status(entry.epoch(), entry.members(), Term.NONE)::write);
+            }
+            session.close();
+            return;
+        }
+        switch (message) {
+            case SourceMessage.Segment segment -> gateway.handleSegment(session, segment);
+            case SourceMessage.Heartbeat heartbeat -> gateway.handleHeartbeat(session, heartbeat);
+            case SourceMessage.Hello hello -> {
+                if (hello.watching()) {
+                    gateway.addWatcher(session);
+                }
+            }
+        }
+    }
+
+    @Override
+    public void onClose(Session session) {
+        if (gateway != null) {
+            gateway.removeSession(session);
+        }
+    }
+}

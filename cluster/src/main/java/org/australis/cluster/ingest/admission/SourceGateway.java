@@ -1,0 +1,157 @@
+package org.australis.cluster.ingest.admission;
+
+import org.australis.core.AustralisException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import org.australis.protocol.source.LogOutline;
+import org.australis.protocol.source.LogPosition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.australis.cluster.ingest.replication.Member;
+import org.australis.protocol.source.MemberMessage;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.protocol.session.Session;
+import java.util.Set;
+import org.australis.protocol.source.SourceMessage;
+import org.australis.cluster.ingest.log.StreamSets;
+import org.australis.engine.expression.Term;
+import java.io.UncheckedIOException;
+/** Serves the sources of one partition. It keeps no state per unacknowledged segment. */
+public final class SourceGateway {
+    private static final Logger LOG = LoggerFactory.getLogger(SourceGateway.class);
+    private static final int ANNOUNCED_TERM_COUNT = 8;
+
+    private final Member member;
+    private final Sequencer sequencer;
+    private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
+    /** The largest index in any receipt, per source. It is shared by a source's two sessions. */
+    private final Map<String, Long> receiptIndexes = new HashMap<>();
+
+    /** A session that gets announcements. */
+    private static final class Watcher {
+        private final Set<String> unresolvedStreams = new LinkedHashSet<>();
+        private final BitSet streams = new BitSet();
+        private LogPosition announced = LogPosition.NONE;
+    }
+
+    public SourceGateway(Member member, Sequencer sequencer) {
+        this.member = member;
+        this.sequencer = sequencer;
+    }
+
+    /** Tells each source about the replica set and this member's role. */
+    public void announceStatus() {
+        watchers.keySet().forEach(session -> session.send(createStatus()::write));
+    }
+
+    /** Announces the commit index to the sources that wait for it, or to all that have not heard it. */
+    public void announceCommit(boolean toAll) {
+        LogOutline committed = member.getStore().getCommitted().getOutline().retainLastTerms(ANNOUNCED_TERM_COUNT);
+        LogPosition position = committed.getLastPosition();
+        watchers.forEach((session, watcher) -> {
+            boolean isWaiting = receiptIndexes.getOrDefault(session.getPeerName(), 0L) > watcher.announced.index()
+                    || !watcher.announced.term().equals(position.term());
+            if ((toAll || isWaiting) && !watcher.announced.equals(position)) {
+                watcher.announced = position;
+                session.send(new MemberMessage.Commit(committed)::write);
+            }
+        });
+    }
+
+    public void close() {
+        watchers.keySet().forEach(Session::close);
+    }
+
+    void addWatcher(Session session) {
+        watchers.put(session, new Watcher());
+        session.send(createStatus()::write);
+        announceCommit(false);
+    }
+
+    void removeSession(Session session) {
+        watchers.remove(session);
+        if (watchers.keySet().stream().noneMatch(other -> other.getPeerName().equals(session.getPeerName()))) {
+            receiptIndexes.remove(session.getPeerName());
+        }
+    }
+
+    void handleHeartbeat(Session session, SourceMessage.Heartbeat heartbeat) {
+        Watcher watcher = watchers.get(session);
+        if (watcher == null) {
+            return;
+        }
+        watcher.unresolvedStreams.addAll(heartbeat.addedStreams());
+        watcher.unresolvedStreams.removeIf(name -> {
+            int index = member.getStore().getCommitted().findStreamIndex(name);
+            if (index >= 0) {
+                watcher.streams.set(index);
+            }
+            return index >= 0 || watcher.unresolvedStreams.size() > StreamSets.MAX_STREAM_COUNT;
+        });
+        member.recordSourceActivity(watcher.streams);
+    }
+
+    void handleSegment(Session session, SourceMessage.Segment message) {
+        MemberMessage.Receipt receipt = new MemberMessage.Receipt(message.id(), null, null);
+        try {
+            if (member.isMember()) {
+                member.recordDemand();
+                receipt = admitSegment(session, message);
+            }
+        } catch (UncheckedIOException exception) {
+            LOG.warn("Cannot store a segment of {}: {}", member.getEntry().id(), exception.getMessage());
+        }
+        session.send(receipt::write);
+        if (receipt.position() != null) {
+            receiptIndexes.put(session.getPeerName(), receipt.position().index());
+            if (receipt.position().index() <= member.getStore().getCommitted().getLastIndex()) {
+                announceCommit(false);
+            }
+        }
+    }
+
+    private MemberMessage.Receipt admitSegment(Session session, SourceMessage.Segment message) {
+        PartitionStore store = member.getStore();
+        MemberMessage.Receipt deferral = new MemberMessage.Receipt(message.id(), null, null);
+        BitSet streams = new BitSet();
+        for (String name : message.streams()) {
+            int index = store.getCommitted().findStreamIndex(name);
+            if (index < 0) {
+                return deferral;
+            }
+            streams.set(index);
+        }
+        SegmentRows segment;
+        try {
+            segment = SegmentValidator.validate(store.getColumns(), streams, message);
+        } catch (AustralisException refusal) {
+            return new MemberMessage.Receipt(message.id(), null, refusal);
+        }
+        boolean isLive = message.originNanos() != SourceMessage.NO_ORIGIN;
+        long originNanos = isLive ? session.toLocalNanos(message.originNanos()) : PartitionView.NO_ORIGIN;
+        member.recordSourceActivity(streams);
+        Primary primary = member.getPrimary();
+        if (primary == null) {
+            if (isLive && !sequencer.isDiskNearlyFull()) {
+                member.offerSegment(segment.encoded(), originNanos);
+            }
+            return deferral;
+        }
+        AustralisException refusal = sequencer.admit(primary, segment, originNanos);
+        return refusal != null && refusal.code() == AustralisException.Code.UNAVAILABLE
+                ? deferral
+                : new MemberMessage.Receipt(message.id(), store.getLogged().getLastPosition(), refusal);
+    }
+
+    private MemberMessage.Status createStatus() {
+        Primary primary = member.getPrimary();
+        return new MemberMessage.Status(
+                member.getEntry().epoch(), member.getEntry().members(), primary == null ? Term.NONE : primary.getTerm());
+    }
+}

@@ -1,0 +1,239 @@
+package org.australis.cluster.ingest.log;
+
+import java.util.ArrayList;
+import org.australis.core.AustralisException;
+import org.australis.core.storage.FileFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.io.Storage;
+import java.io.UncheckedIOException;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/**
+ * A file of consecutive entries. Its records are a header, the entries and, once it is sealed, an index of the entries,
+ * a summary and a fixed-size trailer with the positions of those two. The index is in memory only while it is loaded.
+ */
+public final class Chunk {
+    private static final FileFormat FORMAT = new FileFormat("AILG", 1);
+    /** The first byte of the index record. No entry begins with it. */
+    private static final int INDEX_TAG = 0xFF;
+
+    private static final int TRAILER_BYTES = RecordFile.RECORD_OVERHEAD_BYTES + 1 + 2 * Long.BYTES;
+
+    private final Storage storage;
+    private final String path;
+    private final long firstIndex;
+    private final long priorRowsEnd;
+    private List<LogEntry> entries = new ArrayList<>();
+    private LongArrayList positions = new LongArrayList();
+    private @Nullable RecordFile file;
+    private @Nullable ChunkSummary summary;
+    private long indexPosition;
+
+    private Chunk(Storage storage, String path, long firstIndex, long priorRowsEnd) {
+        this.storage = storage;
+        this.path = path;
+        this.firstIndex = firstIndex;
+        this.priorRowsEnd = priorRowsEnd;
+    }
+
+    /**
+     * Creates an empty chunk, replacing any file at {@code path}.
+     *
+     * @param priorRowsEnd a time after every row of the entries before {@code firstIndex}
+     */
+    public static Chunk create(Storage storage, String path, long firstIndex, long priorRowsEnd) {
+        storage.delete(path);
+        Chunk chunk = new Chunk(storage, path, firstIndex, priorRowsEnd);
+        WireWriter header = new WireWriter();
+        header.writeVarLong(firstIndex);
+        header.writeLong(priorRowsEnd);
+        chunk.file = RecordFile.open(storage, path, FORMAT);
+        chunk.file.append(header.toByteArray());
+        return chunk;
+    }
+
+    /**
+     * Opens a chunk. One without a valid trailer is scanned, loses its torn end and is left unsealed.
+     *
+     * @param mayBeSealed false to scan the file in any case
+     * @throws AustralisException CORRUPT if the header is damaged
+     */
+    static Chunk open(Storage storage, String path, boolean mayBeSealed) {
+        RecordFile file = RecordFile.open(storage, path, FORMAT);
+        try {
+            WireReader header = new WireReader(file.read(RecordFile.HEADER_BYTES));
+            Chunk chunk = new Chunk(storage, path, header.readVarLong(), header.readLong());
+            if (mayBeSealed && chunk.readSummary(file)) {
+                file.close();
+            } else {
+                chunk.scanEntries(file);
+            }
+            return chunk;
+        } catch (AustralisException exception) {
+            file.close();
+            throw exception;
+        }
+    }
+
+    public String getPath() {
+        return path;
+    }
+
+    public long getFirstIndex() {
+        return firstIndex;
+    }
+
+    /** Returns the index after the last entry. */
+    public long getEndIndex() {
+        return firstIndex + (summary == null ? entries.size() : summary.entryCount());
+    }
+
+    long getPriorRowsEnd() {
+        return priorRowsEnd;
+    }
+
+    /** Returns the summary, or null if the chunk is not sealed. */
+    @Nullable
+    ChunkSummary getSummary() {
+        return summary;
+    }
+
+    long getByteCount() {
+        return load().size();
+    }
+
+    /** Returns the entries, loading the index if needed. */
+    List<LogEntry> getEntries() {
+        load();
+        return entries;
+    }
+
+    EncodedEntry readEntry(long index) {
+        RecordFile source = load();
+        int offset = (int) (index - firstIndex);
+        return new EncodedEntry(entries.get(offset), source.read(positions.getLong(offset)));
+    }
+
+    public void append(EncodedEntry entry) {
+        positions.add(load().append(entry.bytes()));
+        entries.add(entry.entry());
+    }
+
+    /** Appends the index, the summary and the trailer, or throws and appends none of them. */
+    public void seal() {
+        RecordFile target = load();
+        ChunkSummary newSummary = ChunkSummary.compute(entries);
+        WireWriter writer = new WireWriter();
+        writer.writeByte(INDEX_TAG);
+        for (int offset = 0; offset < entries.size(); offset++) {
+            writer.writeVarLong(positions.getLong(offset));
+            entries.get(offset).write(writer);
+        }
+        indexPosition = target.append(writer.array(), writer.size());
+        try {
+            writer.clear();
+            newSummary.write(writer);
+            long summaryPosition = target.append(writer.array(), writer.size());
+            writer.clear();
+            writer.writeByte(INDEX_TAG);
+            writer.writeLong(indexPosition);
+            writer.writeLong(summaryPosition);
+            target.append(writer.array(), writer.size());
+        } catch (UncheckedIOException exception) {
+            target.truncate(indexPosition);
+            throw exception;
+        }
+        summary = newSummary;
+    }
+
+    /** Removes the entries from {@code index} on, and unseals the chunk. */
+    void truncate(long index) {
+        RecordFile target = load();
+        int entryCount = (int) (index - firstIndex);
+        if (entryCount < entries.size()) {
+            target.truncate(positions.getLong(entryCount));
+        } else if (summary != null) {
+            target.truncate(indexPosition);
+        }
+        entries.subList(entryCount, entries.size()).clear();
+        positions.size(entryCount);
+        summary = null;
+    }
+
+    public void sync(Runnable callback) {
+        load().sync(callback);
+    }
+
+    /** Closes the file and drops the index. A sealed chunk loads them again on demand. */
+    public void unload() {
+        if (file != null) {
+            file.close();
+            file = null;
+            entries = new ArrayList<>();
+            positions = new LongArrayList();
+        }
+    }
+
+    private RecordFile load() {
+        if (file != null) {
+            return file;
+        }
+        if (summary == null) {
+            throw new IllegalStateException(path + " is closed");
+        }
+        RecordFile source = RecordFile.open(storage, path, FORMAT);
+        file = source;
+        try {
+            WireReader reader = new WireReader(source.read(indexPosition));
+            reader.readByte();
+            while (reader.remaining() > 0) {
+                positions.add(reader.readVarLong());
+                entries.add(LogEntry.read(reader));
+            }
+        } catch (AustralisException exception) {
+            unload();
+            throw exception;
+        }
+        return source;
+    }
+
+    private boolean readSummary(RecordFile source) {
+        if (source.size() < RecordFile.HEADER_BYTES + TRAILER_BYTES) {
+            return false;
+        }
+        try {
+            WireReader trailer = new WireReader(source.read(source.size() - TRAILER_BYTES));
+            if (trailer.readByte() == INDEX_TAG) {
+                indexPosition = trailer.readLong();
+                summary = ChunkSummary.read(new WireReader(source.read(trailer.readLong())));
+            }
+        } catch (AustralisException exception) {
+            // The chunk was not sealed, or its trailer is torn.
+            return false;
+        }
+        return summary != null;
+    }
+
+    private void scanEntries(RecordFile source) {
+        indexPosition = 0;
+        source.recover((position, payload) -> {
+            if (position == RecordFile.HEADER_BYTES || indexPosition > 0) {
+                return;
+            }
+            if (Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
+                indexPosition = position;
+            } else {
+                entries.add(LogEntry.read(new WireReader(payload)));
+                positions.add(position);
+            }
+        });
+        if (indexPosition > 0) {
+            source.truncate(indexPosition);
+        }
+        file = source;
+    }
+}

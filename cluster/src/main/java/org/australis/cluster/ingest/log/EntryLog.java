@@ -1,0 +1,305 @@
+package org.australis.cluster.ingest.log;
+
+import java.util.ArrayList;
+import org.australis.core.io.Environment;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import org.australis.core.io.Storage;
+import org.australis.core.time.Timestamps;
+import java.util.TreeMap;
+/**
+ * Entries by index, in chunk files. The entries from {@link #getContiguousStart} on have no gap. Older ones may be
+ * missing, because they are trimmed or because the member joined later. Memory holds one summary per chunk and the
+ * indexes of a few chunks.
+ */
+public final class EntryLog {
+    private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
+    private static final int MAX_LOADED_CHUNK_COUNT = 16;
+
+    /** Receives segments. */
+    public interface SegmentVisitor {
+        /** Returns whether to continue. */
+        boolean visit(long index, LogEntry.Segment segment);
+    }
+
+    private final Storage storage;
+    private final ChunkDirectory directory;
+    private final long maxChunkBytes;
+    private final GroupSync groupSync;
+    private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
+    private final LinkedHashSet<Chunk> loadedChunks = new LinkedHashSet<>();
+    private Chunk activeChunk;
+    private Chunk contiguousChunk;
+
+    /**
+     * Opens or creates a log. Call {@link #sync} and wait for it before appending.
+     *
+     * @param checkpointIndex the log continues after this index if its files end earlier; entries after a later gap are
+     *     erased
+     * @param checkpointRowsEnd a time after every row up to {@code checkpointIndex}
+     */
+    public EntryLog(
+            Environment environment, String path, long maxChunkBytes, long checkpointIndex, long checkpointRowsEnd) {
+        this.storage = environment.storage();
+        this.directory = new ChunkDirectory(storage, path);
+        this.maxChunkBytes = maxChunkBytes;
+        groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk);
+        long nextIndex = checkpointIndex + 1;
+        for (Chunk chunk : directory.openChunks()) {
+            if (chunk.getFirstIndex() > nextIndex || chunk.getEndIndex() == chunk.getFirstIndex()) {
+                directory.eraseChunk(chunk, groupSync.trackSync());
+            } else {
+                addRecoveredChunk(chunk, checkpointIndex);
+                nextIndex = Math.max(nextIndex, chunk.getEndIndex());
+            }
+        }
+        Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
+        if (lastChunk != null && lastChunk.getEndIndex() == nextIndex) {
+            lastChunk.truncate(nextIndex);
+            activeChunk = lastChunk;
+        } else {
+            if (lastChunk != null) {
+                sealChunk(lastChunk);
+            }
+            activeChunk = createChunk(nextIndex, checkpointRowsEnd);
+        }
+        contiguousChunk = activeChunk;
+        updateBounds();
+    }
+
+    public long getLastIndex() {
+        return activeChunk.getEndIndex() - 1;
+    }
+
+    public long getSyncedIndex() {
+        return groupSync.getSyncedIndex();
+    }
+
+    public long getContiguousStart() {
+        return contiguousChunk.getFirstIndex();
+    }
+
+    /** Returns a time after every row of the entries before {@link #getContiguousStart}. */
+    public long getRetainedFrom() {
+        return contiguousChunk.getPriorRowsEnd();
+    }
+
+    /** Returns the first index of the gap that ends at {@link #getContiguousStart}. */
+    public long getGapStart() {
+        Map.Entry<Long, Chunk> previous = chunks.lowerEntry(getContiguousStart());
+        return previous == null ? 1 : previous.getValue().getEndIndex();
+    }
+
+    /** Returns the first index of the chunk that holds {@code index}, or 0 if there is none. */
+    public long findChunkStart(long index) {
+        Map.Entry<Long, Chunk> entry = chunks.floorEntry(index);
+        return entry != null && index < entry.getValue().getEndIndex() ? entry.getKey() : 0;
+    }
+
+    /** Returns a time after every row of the entries before {@code index}, which the log must hold. */
+    public long computePriorRowsEnd(long index) {
+        Chunk chunk = loadChunk(index);
+        List<LogEntry> priorEntries = chunk.getEntries().subList(0, (int) (index - chunk.getFirstIndex()));
+        return Math.max(chunk.getPriorRowsEnd(), ChunkSummary.compute(priorEntries).getRowsEnd());
+    }
+
+    public LogEntry getEntry(long index) {
+        Chunk chunk = loadChunk(index);
+        return chunk.getEntries().get((int) (index - chunk.getFirstIndex()));
+    }
+
+    public EncodedEntry readEntry(long index) {
+        return loadChunk(index).readEntry(index);
+    }
+
+    /** Appends an entry, or throws and appends nothing. */
+    public void append(EncodedEntry entry) {
+        if (activeChunk.getSummary() != null
+                || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
+                || (!activeChunk.getEntries().isEmpty() && activeChunk.getByteCount() >= maxChunkBytes)) {
+            ChunkSummary summary = sealChunk(activeChunk);
+            activeChunk = createChunk(
+                    activeChunk.getEndIndex(), Math.max(activeChunk.getPriorRowsEnd(), summary.getRowsEnd()));
+        }
+        activeChunk.append(entry);
+        groupSync.setWrittenIndex(getLastIndex());
+    }
+
+    /** Calls back when all earlier changes are durable. A callback that is already waiting runs once. */
+    public void sync(Runnable callback) {
+        groupSync.request(callback);
+    }
+
+    /** Removes the entries after {@code index}. Call {@link #sync} and wait for it before appending. */
+    public void truncateAfter(long index) {
+        while (activeChunk.getFirstIndex() > index + 1) {
+            eraseActiveChunk();
+            activeChunk = chunks.lastEntry().getValue();
+        }
+        loadedChunks.remove(activeChunk);
+        activeChunk.truncate(index + 1);
+        updateBounds();
+    }
+
+    /** Leaves a gap up to and including {@code index}, all of whose rows are before {@code rowsEnd}. */
+    public void skipTo(long index, long rowsEnd) {
+        Chunk nextChunk = Chunk.create(storage, directory.getChunkPath(index + 1), index + 1, rowsEnd);
+        if (activeChunk.getEntries().isEmpty()) {
+            eraseActiveChunk();
+        } else {
+            sealChunk(activeChunk);
+        }
+        chunks.put(index + 1, nextChunk);
+        activeChunk = nextChunk;
+        updateBounds();
+    }
+
+    /** Moves a sealed, synced and unloaded chunk of another path into a gap, and calls back when that is done. */
+    public void adoptChunk(Chunk source, Runnable callback) {
+        String path = directory.getChunkPath(source.getFirstIndex());
+        storage.rename(source.getPath(), path, callback);
+        chunks.put(source.getFirstIndex(), Chunk.open(storage, path, true));
+        updateBounds();
+    }
+
+    /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */
+    public void trim(long maxIndex, long time) {
+        while (chunks.size() > 1) {
+            Chunk chunk = chunks.firstEntry().getValue();
+            if (chunk.getEndIndex() > maxIndex + 1
+                    || Objects.requireNonNull(chunk.getSummary()).getRowsEnd() > time) {
+                return;
+            }
+            chunks.pollFirstEntry();
+            loadedChunks.remove(chunk);
+            directory.deleteChunk(chunk);
+            if (chunk.equals(contiguousChunk)) {
+                contiguousChunk = chunks.firstEntry().getValue();
+            }
+        }
+    }
+
+    /**
+     * Visits the segments from {@code minIndex} on that may have rows in {@code [from, to)}, newest first. The visitor may
+     * read entries.
+     */
+    public void visitSegments(long minIndex, long from, long to, SegmentVisitor visitor) {
+        for (Chunk chunk : chunks.descendingMap().values()) {
+            ChunkSummary summary = chunk.getSummary();
+            if (summary == null || summary.mayHaveRowsIn(from, to)) {
+                List<LogEntry> entries = loadChunk(chunk.getFirstIndex()).getEntries();
+                int minOffset = (int) Math.max(0, minIndex - chunk.getFirstIndex());
+                for (int offset = entries.size() - 1; offset >= minOffset; offset--) {
+                    if (entries.get(offset) instanceof LogEntry.Segment segment
+                            && segment.mayHaveRowsIn(from, to)
+                            && !visitor.visit(chunk.getFirstIndex() + offset, segment)) {
+                        return;
+                    }
+                }
+            }
+            if (chunk.getPriorRowsEnd() <= from || chunk.getFirstIndex() <= minIndex) {
+                return;
+            }
+        }
+    }
+
+    /** Returns a time by which {@code rowCount} rows at or after {@code from} have passed, or END, without any I/O. */
+    public long findRowCountBound(long from, long rowCount) {
+        List<ChunkSummary> summaries = new ArrayList<>();
+        for (Chunk chunk : chunks.descendingMap().values()) {
+            ChunkSummary summary = chunk.getSummary();
+            if (summary != null && summary.rowCount() > 0 && summary.rowSpans().getFirst().from() >= from) {
+                summaries.add(summary);
+            }
+            if (chunk.getPriorRowsEnd() <= from) {
+                break;
+            }
+        }
+        long passedCount = 0;
+        long bound = from;
+        for (ChunkSummary summary : summaries.reversed()) {
+            passedCount += summary.rowCount();
+            bound = Math.max(bound, summary.getRowsEnd());
+            if (passedCount > rowCount) {
+                return bound;
+            }
+        }
+        return Timestamps.END;
+    }
+
+    /** Closes the files. No further callback runs. */
+    public void close() {
+        groupSync.close();
+        chunks.values().forEach(Chunk::unload);
+    }
+
+    private void addRecoveredChunk(Chunk chunk, long checkpointIndex) {
+        // Only a trimmed chunk that a power loss brought back can overlap its successor.
+        while (!chunks.isEmpty() && chunks.lastEntry().getValue().getEndIndex() > chunk.getFirstIndex()) {
+            Chunk overlapping = chunks.pollLastEntry().getValue();
+            loadedChunks.remove(overlapping);
+            directory.deleteChunk(overlapping);
+        }
+        if (!chunks.isEmpty()) {
+            Chunk previous = chunks.lastEntry().getValue();
+            if (previous.getSummary() == null) {
+                sealChunk(previous);
+            } else if (previous.getEndIndex() > checkpointIndex + 1) {
+                // The process may have died before the sync that followed the sealing.
+                loadChunk(previous.getFirstIndex()).sync(groupSync.trackSync());
+            }
+        }
+        chunks.put(chunk.getFirstIndex(), chunk);
+    }
+
+    private Chunk createChunk(long firstIndex, long priorRowsEnd) {
+        Chunk chunk = Chunk.create(storage, directory.getChunkPath(firstIndex), firstIndex, priorRowsEnd);
+        chunks.put(firstIndex, chunk);
+        return chunk;
+    }
+
+    private ChunkSummary sealChunk(Chunk chunk) {
+        if (chunk.getSummary() == null) {
+            chunk.seal();
+            chunk.sync(groupSync.trackSync());
+            loadChunk(chunk.getFirstIndex());
+        }
+        return Objects.requireNonNull(chunk.getSummary());
+    }
+
+    private void eraseActiveChunk() {
+        chunks.remove(activeChunk.getFirstIndex());
+        loadedChunks.remove(activeChunk);
+        directory.eraseChunk(activeChunk, groupSync.trackSync());
+    }
+
+    /** Returns the chunk that holds {@code index}, and marks it as the most recently used. */
+    private Chunk loadChunk(long index) {
+        Chunk chunk = Objects.requireNonNull(chunks.floorEntry(index), "the log lacks the index").getValue();
+        if (chunk.getSummary() != null) {
+            loadedChunks.addLast(chunk);
+            if (loadedChunks.size() > MAX_LOADED_CHUNK_COUNT) {
+                loadedChunks.removeFirst().unload();
+            }
+        }
+        return chunk;
+    }
+
+    private void syncActiveChunk() {
+        loadChunk(activeChunk.getFirstIndex()).sync(groupSync.trackSync());
+    }
+
+    private void updateBounds() {
+        groupSync.setWrittenIndex(getLastIndex());
+        contiguousChunk = activeChunk;
+        for (Chunk chunk : chunks.headMap(activeChunk.getFirstIndex(), false).descendingMap().values()) {
+            if (chunk.getEndIndex() != contiguousChunk.getFirstIndex()) {
+                return;
+            }
+            contiguousChunk = chunk;
+        }
+    }
+}

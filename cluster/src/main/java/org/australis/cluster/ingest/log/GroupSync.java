@@ -1,0 +1,79 @@
+package org.australis.cluster.ingest.log;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.australis.core.io.Scheduler;
+import java.util.Set;
+/** Group commit: one round of syncs at a time serves all requests that were made before it began. */
+final class GroupSync {
+    private final Scheduler scheduler;
+    private final Runnable roundStarter;
+    private Set<Runnable> waitingCallbacks = new LinkedHashSet<>();
+    private List<Runnable> roundCallbacks = List.of();
+    private boolean roundScheduled;
+    private int outstandingCount;
+    private long writtenIndex;
+    private long roundIndex;
+    private long syncedIndex;
+    private boolean closed;
+
+    /** {@code roundStarter} syncs the file that is being appended to, with a callback from {@link #trackSync}. */
+    GroupSync(Scheduler scheduler, Runnable roundStarter) {
+        this.scheduler = scheduler;
+        this.roundStarter = roundStarter;
+    }
+
+    long getSyncedIndex() {
+        return syncedIndex;
+    }
+
+    /** Records the index of the last entry after an append or a truncation. */
+    void setWrittenIndex(long index) {
+        writtenIndex = index;
+        roundIndex = Math.min(roundIndex, index);
+        syncedIndex = Math.min(syncedIndex, index);
+    }
+
+    /** Returns the callback for one file sync. No round ends before it has run. */
+    Runnable trackSync() {
+        outstandingCount++;
+        return this::finishSync;
+    }
+
+    /** Calls back when all earlier changes are durable. A callback that is already waiting runs once. */
+    void request(Runnable callback) {
+        waitingCallbacks.add(callback);
+        scheduleRound();
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void scheduleRound() {
+        if (!roundScheduled && roundCallbacks.isEmpty() && !waitingCallbacks.isEmpty()) {
+            roundScheduled = true;
+            scheduler.execute(this::startRound);
+        }
+    }
+
+    private void startRound() {
+        roundScheduled = false;
+        if (!closed) {
+            roundCallbacks = List.copyOf(waitingCallbacks);
+            waitingCallbacks = new LinkedHashSet<>();
+            roundIndex = writtenIndex;
+            roundStarter.run();
+        }
+    }
+
+    private void finishSync() {
+        if (--outstandingCount == 0 && !closed && !roundCallbacks.isEmpty()) {
+            List<Runnable> callbacks = roundCallbacks;
+            roundCallbacks = List.of();
+            syncedIndex = roundIndex;
+            scheduleRound();
+            callbacks.forEach(Runnable::run);
+        }
+    }
+}

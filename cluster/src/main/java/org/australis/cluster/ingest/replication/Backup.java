@@ -1,0 +1,112 @@
+package org.australis.cluster.ingest.replication;
+
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.EntryLog;
+import java.util.HashMap;
+import java.util.Map;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.protocol.session.Session;
+import org.australis.core.time.Timestamps;
+/** The role that follows a primary, for one round. */
+final class Backup {
+    /** A member that lacks rows above the consumer floor copies them for at most this long before it counts. */
+    private static final long MAX_INSTALL_DELAY_NANOS = 400 * Timestamps.MILLISECOND;
+
+    private final Replica replica;
+    private final PartitionStore store;
+    private final Session session;
+    private final PeerMessage.Lead lead;
+    private final Map<Long, EncodedEntry> earlyEntries = new HashMap<>();
+    private final Runnable acknowledgeTask = this::sendAcknowledgement;
+    private boolean following;
+    private boolean closed;
+    private long acknowledgedIndex;
+    private long installDeadlineNanos = Long.MIN_VALUE;
+
+    /** Follows a primary whose term has been promised, and whose log equals the local one up to {@code commonIndex}. */
+    Backup(Replica replica, Session session, PeerMessage.Lead lead, long commonIndex) {
+        this.replica = replica;
+        this.store = replica.store;
+        this.session = session;
+        this.lead = lead;
+        store.truncateAfter(commonIndex);
+        if (commonIndex < lead.commitIndex() && !lead.newcomer()) {
+            replica.setConfirmationNeeded(true);
+        }
+        replica.owner.commit(Math.min(commonIndex, lead.commitIndex()));
+        flushAndFollow();
+    }
+
+    PeerMessage.Round getRound() {
+        return lead.round();
+    }
+
+    Session getSession() {
+        return session;
+    }
+
+    /** Returns whether an entry of the primary's term is committed. */
+    boolean isEstablished() {
+        return store.getCommitted().getLastPosition().term().equals(lead.round().term());
+    }
+
+    void handleInstall(PeerMessage.Install install) {
+        following = false;
+        store.installState(install.state());
+        installDeadlineNanos = replica.endpoint.monotonicNanos() + MAX_INSTALL_DELAY_NANOS;
+        flushAndFollow();
+    }
+
+    void handleAppend(PeerMessage.Append append, long originNanos) {
+        EntryLog log = store.getLog();
+        if (append.index() > log.getLastIndex() + 1) {
+            earlyEntries.put(append.index(), append.entry());
+            if (originNanos != PartitionView.NO_ORIGIN) {
+                store.offer(append.entry(), originNanos);
+            }
+            return;
+        }
+        store.append(append.entry(), null, originNanos);
+        for (EncodedEntry entry = earlyEntries.remove(log.getLastIndex() + 1);
+                entry != null;
+                entry = earlyEntries.remove(log.getLastIndex() + 1)) {
+            store.append(entry, null, PartitionView.NO_ORIGIN);
+        }
+        log.sync(acknowledgeTask);
+    }
+
+    void handleCommit(PeerMessage.Commit commit) {
+        replica.owner.commit(commit.index());
+        if (isEstablished()) {
+            // The primary has seen no other process of this node in its term, so this process has counted.
+            replica.markTrusted();
+        }
+    }
+
+    /** Acknowledges the synced entries, unless this member may not count yet. */
+    void sendAcknowledgement() {
+        long index = store.getLog().getSyncedIndex();
+        boolean installing = store.getLog().getRetainedFrom() > lead.consumerFloor()
+                && replica.endpoint.monotonicNanos() < installDeadlineNanos;
+        if (following && !closed && index > acknowledgedIndex && !installing && !replica.isConfirmationNeeded()) {
+            acknowledgedIndex = index;
+            session.send(new PeerMessage.Acknowledge(lead.round(), index)::write);
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void flushAndFollow() {
+        replica.flush(() -> {
+            if (!closed) {
+                following = true;
+                session.send(
+                        new PeerMessage.Follow(lead.round(), replica.incarnation, store.getLog().getLastIndex())::write);
+                sendAcknowledgement();
+            }
+        });
+    }
+}

@@ -1,0 +1,134 @@
+package org.australis.cluster.ingest.replication;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.australis.protocol.admin.Futures;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.engine.expression.Term;
+import org.australis.core.time.Timestamps;
+/** Decides whether a copy that has no primary takes over. Within an epoch this needs no catalog. */
+final class Election {
+    private static final Logger LOG = LoggerFactory.getLogger(Election.class);
+    private static final long RETRY_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+    private static final long EVICTED_RETRY_DELAY_NANOS = 3 * Timestamps.SECOND;
+    private static final int HOME_WITNESS_COUNT = 4;
+
+    private final Replica replica;
+    private final SetChanger setChanger;
+    private final String self;
+    private final RecoveryDelay recoveryDelay = new RecoveryDelay();
+    /** Identifies the attempt in progress, so that the responses of a cancelled one are ignored. */
+    private long attemptNumber;
+
+    private boolean running;
+    private long nextAttemptNanos;
+
+    Election(Replica replica, SetChanger setChanger) {
+        this.replica = replica;
+        this.setChanger = setChanger;
+        self = replica.endpoint.name();
+    }
+
+    /** Abandons the attempt in progress, and starts none for {@code delayNanos}. */
+    void postpone(long delayNanos) {
+        attemptNumber++;
+        running = false;
+        nextAttemptNanos = replica.endpoint.monotonicNanos() + delayNanos;
+    }
+
+    void recordPrimaryContact() {
+        postpone(RETRY_DELAY_NANOS);
+        recoveryDelay.reset();
+    }
+
+    /** Starts an attempt if one is due. */
+    void poll() {
+        if (running || replica.endpoint.monotonicNanos() < nextAttemptNanos) {
+            return;
+        }
+        List<String> nodes = new ArrayList<>(replica.getEntry().listHolders());
+        if (!replica.isInHomeRegion(self)) {
+            // Their answers distinguish lost members from a region that is cut off.
+            replica.endpoint.config().listNodeNames(replica.getEntry().id().region()).stream()
+                    .limit(HOME_WITNESS_COUNT)
+                    .forEach(nodes::add);
+        }
+        probeNodes(nodes, Term.NONE, this::evaluateStatuses);
+    }
+
+    private void probeNodes(Collection<String> nodes, Term promise, Consumer<Map<String, Probes.Status>> callback) {
+        running = true;
+        long number = attemptNumber;
+        List<String> others = nodes.stream().filter(node -> !node.equals(self)).toList();
+        Futures.addCallbacks(
+                replica.probeNodes(others, promise),
+                statuses -> {
+                    if (number == attemptNumber) {
+                        postpone(replica.isMember() ? RETRY_DELAY_NANOS : EVICTED_RETRY_DELAY_NANOS);
+                        statuses.put(self, replica.createStatus(false));
+                        callback.accept(statuses);
+                    }
+                },
+                error -> {
+                    LOG.error("Cannot probe the holders of {}", replica.getEntry().id(), error);
+                    postpone(RETRY_DELAY_NANOS);
+                });
+    }
+
+    private void evaluateStatuses(Map<String, Probes.Status> statuses) {
+        long now = replica.endpoint.monotonicNanos();
+        if (statuses.values().stream().anyMatch(Probes.Status::hasPrimary)) {
+            return;
+        }
+        boolean reachesHome = statuses.keySet().stream().anyMatch(replica::isInHomeRegion);
+        if (!reachesHome && !replica.hasDemand()) {
+            recoveryDelay.recordSplit(now);
+            return;
+        }
+        if (recoveryDelay.isDelayed(now) || !self.equals(findBestCandidate(statuses))) {
+            return;
+        }
+        if (!replica.isMember()) {
+            setChanger.proposeChange(List.of());
+            return;
+        }
+        Term term = replica.createTermAfter(
+                statuses.values().stream().map(Probes.Status::promisedTerm).reduce(Term.NONE, Term::max));
+        replica.owner.promiseTerm(term);
+        if (TakeoverRule.isLogComplete(replica.getEntry(), self, Map.of(self, replica.createStatus(false)))) {
+            replica.owner.startTerm(term);
+        } else {
+            probeNodes(statuses.keySet(), term, sealedStatuses -> finishSealing(term, sealedStatuses));
+        }
+    }
+
+    private void finishSealing(Term term, Map<String, Probes.Status> statuses) {
+        if (statuses.values().stream().noneMatch(status -> status.promisedTerm().isAfter(term))
+                && TakeoverRule.isLogComplete(replica.getEntry(), self, statuses)) {
+            replica.owner.startTerm(term);
+        }
+    }
+
+    /** Prefers members to evicted holders, then the home region, then the longest log, which sources need not resend. */
+    private @Nullable String findBestCandidate(Map<String, Probes.Status> statuses) {
+        PartitionEntry entry = replica.getEntry();
+        Function<String, Probes.Status> getStatus = node -> Objects.requireNonNull(statuses.get(node));
+        return entry.listHolders().stream()
+                .filter(node -> TakeoverRule.isLogComplete(entry, node, statuses))
+                .filter(node -> statuses.keySet().stream().anyMatch(replica::isInHomeRegion)
+                        || getStatus.apply(node).hasDemand())
+                .min(Comparator.<String, Boolean>comparing(node -> !entry.members().contains(node))
+                        .thenComparing(node -> !replica.isInHomeRegion(node))
+                        .thenComparing(node -> getStatus.apply(node).lastPosition(), Comparator.reverseOrder()))
+                .orElse(null);
+    }
+}

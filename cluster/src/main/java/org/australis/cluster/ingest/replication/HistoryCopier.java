@@ -1,0 +1,175 @@
+package org.australis.cluster.ingest.replication;
+
+import org.australis.engine.join.Chunk;
+import java.util.Comparator;
+import org.australis.protocol.Endpoint;
+import org.australis.cluster.ingest.log.EntryLog;
+import java.util.HashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import java.util.Set;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.session.TrafficClass;
+/** Fills the gap below the contiguous part of the log from other holders, newest chunk first. */
+final class HistoryCopier implements PeerSession.Handler {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
+    private static final long TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+    private static final long RETRY_DELAY_NANOS = 500 * Timestamps.MILLISECOND;
+
+    private final Replica replica;
+    private final EntryLog log;
+    private final String temporaryPath;
+    private final Set<String> holdersWithoutEntry = new HashSet<>();
+    private @Nullable PeerSession session;
+    private @Nullable Chunk chunk;
+    private String holder = "";
+    private int holderIndex;
+    /** The contiguous start below which entries are being requested. */
+    private long endIndex;
+    /** The contiguous start below which no holder has anything. */
+    private long exhaustedIndex;
+
+    private long retentionStart = Timestamps.BEGINNING;
+    private long deadlineNanos;
+    private boolean storing;
+    private boolean closed;
+
+    HistoryCopier(Replica replica, String directory) {
+        this.replica = replica;
+        log = replica.store.getLog();
+        temporaryPath = directory + "/history.tmp";
+    }
+
+    /** Rows before {@code time} are not needed. */
+    void setRetentionStart(long time) {
+        retentionStart = time;
+    }
+
+    boolean isComplete() {
+        return log.getRetainedFrom() <= retentionStart || log.getContiguousStart() == exhaustedIndex;
+    }
+
+    /** Starts a transfer if one is needed, or abandons one that has stalled. */
+    void poll() {
+        if (storing || closed) {
+            return;
+        }
+        if (isComplete() || !replica.isMember()) {
+            disconnect();
+        } else if (replica.endpoint.monotonicNanos() >= deadlineNanos) {
+            connectToNextHolder();
+        }
+    }
+
+    void close() {
+        closed = true;
+        disconnect();
+    }
+
+    @Override
+    public void onOpen() {
+        requestChunk();
+    }
+
+    @Override
+    public void onClose() {
+        disconnect();
+    }
+
+    @Override
+    public void onMessage(PeerMessage message) {
+        deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
+        if (message instanceof PeerMessage.HistoryStart start) {
+            chunk = Chunk.create(replica.endpoint.storage(), temporaryPath, start.firstIndex(), start.priorRowsEnd());
+        } else if (message instanceof PeerMessage.HistoryEntry entry && chunk != null) {
+            chunk.append(entry.entry());
+            if (chunk.getEndIndex() == endIndex) {
+                storeChunk(chunk);
+            }
+        } else if (message instanceof PeerMessage.HistoryAbsent absent) {
+            holdersWithoutEntry.add(holder);
+            if (absent.trimmed() || holdersWithoutEntry.containsAll(listHolders())) {
+                exhaustedIndex = endIndex;
+            }
+            disconnect();
+            deadlineNanos = replica.endpoint.monotonicNanos() + (holderIndex < listHolders().size() ? 0 : RETRY_DELAY_NANOS);
+        }
+    }
+
+    /** Returns the other holders, those of this region first. */
+    private List<String> listHolders() {
+        Endpoint endpoint = replica.endpoint;
+        PartitionEntry entry = replica.getEntry();
+        return entry.listHolders().stream()
+                .filter(node -> !node.equals(endpoint.name()))
+                .sorted(Comparator.<String, Boolean>comparing(node -> !entry.members().contains(node))
+                        .thenComparing(node -> !endpoint.config().getNode(node).region().equals(endpoint.region())))
+                .toList();
+    }
+
+    private void connectToNextHolder() {
+        disconnect();
+        List<String> holders = listHolders();
+        if (holders.isEmpty()) {
+            exhaustedIndex = log.getContiguousStart();
+            return;
+        }
+        holder = holders.get(holderIndex++ % holders.size());
+        deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
+        session = new PeerSession(replica, holder, TrafficClass.BULK, this);
+    }
+
+    private void requestChunk() {
+        if (endIndex != log.getContiguousStart()) {
+            endIndex = log.getContiguousStart();
+            holdersWithoutEntry.clear();
+        }
+        if (session != null) {
+            session.send(new PeerMessage.FetchHistory(
+                    log.getGapStart(), replica.store.getCommitted().getOutline().getPosition(endIndex - 1)));
+        }
+    }
+
+    private void storeChunk(Chunk completeChunk) {
+        completeChunk.seal();
+        storing = true;
+        completeChunk.sync(() -> {
+            if (!closed) {
+                log.adoptChunk(completeChunk, this::finishChunk);
+            }
+        });
+        completeChunk.unload();
+        chunk = null;
+    }
+
+    private void finishChunk() {
+        storing = false;
+        deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
+        if (closed) {
+            return;
+        }
+        if (isComplete()) {
+            LOG.info("Copied the retained history of {}", replica.getEntry().id());
+            disconnect();
+            holderIndex = 0;
+            deadlineNanos = 0;
+        } else {
+            requestChunk();
+        }
+    }
+
+    private void disconnect() {
+        if (session != null) {
+            session.close();
+            session = null;
+        }
+        if (chunk != null) {
+            chunk.unload();
+            chunk = null;
+            replica.endpoint.storage().delete(temporaryPath);
+        }
+    }
+}

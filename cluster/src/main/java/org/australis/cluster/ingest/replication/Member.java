@@ -1,0 +1,337 @@
+package org.australis.cluster.ingest.replication;
+
+import org.australis.core.AustralisException;
+import java.util.BitSet;
+import org.australis.cluster.catalog.Catalog;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.protocol.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.protocol.session.Session;
+import org.australis.engine.expression.Term;
+import org.australis.core.time.Timestamps;
+/** One node's part in the replication of a partition. It is the primary, a backup, or waiting for either role. */
+public final class Member {
+    private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+    /** With the probe that follows, a backup takes over after 1.5 s without any answer. */
+    private static final long MAX_PRIMARY_SILENCE_NANOS = 900 * Timestamps.MILLISECOND;
+
+    private static final long NEW_EPOCH_DELAY_NANOS = 300 * Timestamps.MILLISECOND;
+
+    /** Receives changes. */
+    public interface Listener {
+        void onCommit();
+
+        /** The replica set has changed, or this node has become or has ceased to be the primary. */
+        void onRoleChange();
+
+        /** Another member has passed a source's segment to this primary. */
+        void onOffer(EncodedEntry entry, long originNanos);
+    }
+
+    private final Replica replica;
+    private final Listener listener;
+    private final PeerGroup peers;
+    private final SetChanger setChanger;
+    private final Election election;
+    private final HistoryCopier historyCopier;
+    private @Nullable Primary primary;
+    private @Nullable Backup backup;
+    /** The term that this node leads, or will lead once its promise is durable. */
+    private @Nullable Term ownTerm;
+
+    private boolean closed;
+
+    /** Opens the member. {@code entry} applies unless {@code directory} holds a later one. */
+    public Member(
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            PartitionStore store,
+            String directory,
+            PartitionEntry entry,
+            Listener listener) {
+        this.listener = listener;
+        replica = new Replica(endpoint, catalog, topology, store, directory, entry, new RoleSwitch());
+        peers = new PeerGroup(replica);
+        setChanger = new SetChanger(replica, peers);
+        election = new Election(replica, setChanger);
+        historyCopier = new HistoryCopier(replica, directory);
+        peers.updatePeers();
+    }
+
+    public PartitionEntry getEntry() {
+        return replica.getEntry();
+    }
+
+    public PartitionStore getStore() {
+        return replica.store;
+    }
+
+    /** Returns false for a node that only keeps its copy for a later set. */
+    public boolean isMember() {
+        return replica.isMember();
+    }
+
+    public @Nullable Primary getPrimary() {
+        return primary;
+    }
+
+    /** Returns whether this copy has every retained entry. */
+    public boolean isHistoryComplete() {
+        return historyCopier.isComplete();
+    }
+
+    public void setRetentionStart(long time) {
+        historyCopier.setRetentionStart(time);
+    }
+
+    /** Records that a source or an operator is waiting here, which lets a remote member replace the home region. */
+    public void recordDemand() {
+        replica.recordDemand();
+    }
+
+    public void recordSourceActivity(BitSet streams) {
+        peers.recordSourceActivity(streams);
+    }
+
+    /** Makes a source's live segment readable on every reachable member, without logging it. */
+    public void offerSegment(EncodedEntry entry, long originNanos) {
+        replica.store.offer(entry, originNanos);
+        peers.broadcastOffer(new PeerMessage.Offer(originNanos, entry));
+    }
+
+    /** An operator's override of the trust rule: this copy is declared to hold everything that was committed. */
+    public void forceTrust() {
+        LOG.warn("An operator has declared this copy of {} complete", getEntry().id());
+        replica.markTrusted();
+        replica.recordDemand();
+    }
+
+    public void learnEntry(PartitionEntry entry) {
+        if (closed || !entry.supersedes(getEntry())) {
+            return;
+        }
+        boolean isNewEpoch = entry.epoch() > getEntry().epoch();
+        boolean wasPrimary = ownTerm != null;
+        replica.setEntry(entry);
+        if (isNewEpoch) {
+            LOG.info("Epoch {} of {} has the members {}", entry.epoch(), entry.id(), entry.members());
+            endRole();
+            election.postpone(NEW_EPOCH_DELAY_NANOS);
+            if (!isMember()) {
+                replica.store.getView().resetListeners();
+            }
+        }
+        peers.updatePeers();
+        listener.onRoleChange();
+        if (isNewEpoch && wasPrimary) {
+            startTerm(Term.NONE);
+        }
+        replica.flush(() -> {});
+    }
+
+    public CompletableFuture<Probes.Status> handleProbe(Term promise) {
+        if (promise.equals(Term.NONE)) {
+            return CompletableFuture.completedFuture(replica.createStatus(hasPrimary()));
+        }
+        promiseTerm(promise);
+        CompletableFuture<Probes.Status> result = new CompletableFuture<>();
+        replica.flush(() -> result.complete(replica.createStatus(hasPrimary())));
+        return result;
+    }
+
+    /** Runs the timeouts. Call it about every 100 ms. */
+    public void poll() {
+        peers.sendHeartbeats(isHistoryComplete());
+        historyCopier.poll();
+        if (replica.isConfirmationNeeded()) {
+            setChanger.confirmEpoch(() -> {
+                replica.setConfirmationNeeded(false);
+                replica.flush(() -> {});
+            });
+        }
+        if (primary != null) {
+            setChanger.maintainSet(
+                    primary.isEstablished() && isHistoryComplete() && peers.isHistoryComplete(primary.getTerm()));
+        }
+        if (!hasPrimary()) {
+            election.poll();
+            return;
+        }
+        election.recordPrimaryContact();
+        if (backup != null) {
+            backup.sendAcknowledgement();
+            if (isBetterPrimaryThan(backup)) {
+                startTerm(Term.NONE);
+            }
+        }
+    }
+
+    public void close() {
+        closed = true;
+        endRole();
+        election.postpone(0);
+        setChanger.close();
+        historyCopier.close();
+        peers.close();
+        replica.close();
+    }
+
+    void handleMessage(Session session, PeerMessage message) {
+        peers.recordMessage(session.getPeerName());
+        switch (message) {
+            case PeerMessage.Heartbeat heartbeat -> peers.handleHeartbeat(session.getPeerName(), heartbeat);
+            case PeerMessage.Offer offer -> handleOffer(offer.entry(), Replica.toLocalOrigin(session, offer.originNanos()));
+            case PeerMessage.Lead lead -> handleLead(session, lead);
+            case PeerMessage.Append append ->
+                runInRound(
+                        append.round(),
+                        role -> role.handleAppend(append, Replica.toLocalOrigin(session, append.originNanos())));
+            case PeerMessage.Commit commit -> runInRound(commit.round(), role -> role.handleCommit(commit));
+            case PeerMessage.Install install ->
+                runInRound(install.round(), role -> {
+                    role.handleInstall(install);
+                    historyCopier.poll();
+                });
+            default -> throw AustralisException.corrupt("unexpected " + message.getClass().getSimpleName() + " message");
+        }
+    }
+
+    private void runInRound(PeerMessage.Round round, Consumer<Backup> action) {
+        if (backup != null && backup.getRound().equals(round)) {
+            action.accept(backup);
+        }
+    }
+
+    private void handleOffer(EncodedEntry entry, long originNanos) {
+        if (primary != null) {
+            listener.onOffer(entry, originNanos);
+        } else if (isMember()) {
+            replica.store.offer(entry, originNanos);
+        }
+    }
+
+    private void handleLead(Session session, PeerMessage.Lead lead) {
+        Term term = lead.round().term();
+        if (term.epoch() != getEntry().epoch() || replica.getPromisedTerm().isAfter(term)) {
+            session.send(new PeerMessage.Reject(replica.getPromisedTerm())::write);
+            return;
+        }
+        if (backup != null && backup.getRound().term().equals(term)) {
+            if (backup.getRound().number() > lead.round().number()) {
+                return;
+            }
+            backup.close();
+            backup = null;
+        }
+        long commonIndex = replica.store.getLogged().getOutline().findCommonIndex(lead.log());
+        if (commonIndex < replica.store.getCommitted().getLastIndex()) {
+            LOG.error(
+                    "Refusing to follow {} in {}: its log lacks the committed entries after index {}",
+                    session.getPeerName(),
+                    getEntry().id(),
+                    commonIndex);
+            return;
+        }
+        promiseTerm(term);
+        election.recordPrimaryContact();
+        backup = new Backup(replica, session, lead, commonIndex);
+    }
+
+    private boolean hasPrimary() {
+        return ownTerm != null
+                || (backup != null
+                        && backup.getSession().isOpen()
+                        && peers.getSilenceNanos(backup.getSession().getPeerName()) < MAX_PRIMARY_SILENCE_NANOS);
+    }
+
+    /** A remote primary costs each commit two more WAN trips, so the first member in the home region relieves it. */
+    private boolean isBetterPrimaryThan(Backup role) {
+        return getEntry().members().getFirst().equals(replica.endpoint.name())
+                && replica.isInHomeRegion(replica.endpoint.name())
+                && !replica.isInHomeRegion(role.getSession().getPeerName())
+                && role.isEstablished();
+    }
+
+    private void promiseTerm(Term term) {
+        if (term.isAfter(replica.getPromisedTerm())) {
+            replica.setPromisedTerm(term);
+            endRole();
+            election.postpone(NEW_EPOCH_DELAY_NANOS);
+        }
+    }
+
+    private void startTerm(Term sealedTerm) {
+        String self = replica.endpoint.name();
+        Term term = sealedTerm;
+        if (term.equals(Term.NONE)) {
+            if (!isMember() || !TakeoverRule.isLogComplete(getEntry(), self, Map.of(self, replica.createStatus(false)))) {
+                return;
+            }
+            term = replica.createTermAfter(Term.NONE);
+            promiseTerm(term);
+        }
+        Term newTerm = term;
+        ownTerm = newTerm;
+        replica.markTrusted();
+        replica.flush(() -> {
+            if (newTerm.equals(ownTerm)) {
+                LOG.info("Leading {} in term {}", getEntry().id(), newTerm);
+                // If the first append fails, the election must run again.
+                ownTerm = null;
+                primary = new Primary(replica, newTerm);
+                ownTerm = newTerm;
+                listener.onRoleChange();
+            }
+        });
+    }
+
+    private void endRole() {
+        ownTerm = null;
+        if (backup != null) {
+            backup.close();
+            // The primary opens a new session, and learns of the later term or epoch.
+            backup.getSession().close();
+            backup = null;
+        }
+        Primary endedPrimary = primary;
+        if (endedPrimary != null) {
+            primary = null;
+            endedPrimary.close();
+            listener.onRoleChange();
+        }
+    }
+
+    private final class RoleSwitch implements Replica.Owner {
+        @Override
+        public void learnEntry(PartitionEntry entry) {
+            Member.this.learnEntry(entry);
+        }
+
+        @Override
+        public void promiseTerm(Term term) {
+            Member.this.promiseTerm(term);
+        }
+
+        @Override
+        public void startTerm(Term promisedTerm) {
+            Member.this.startTerm(promisedTerm);
+        }
+
+        @Override
+        public void commit(long index) {
+            if (index > replica.store.getCommitted().getLastIndex()) {
+                replica.store.commit(index);
+                listener.onCommit();
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package org.australis.cluster.ingest.replication;
+
+import org.australis.cluster.ingest.log.EntryLog;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.session.SessionHandler;
+import org.australis.core.wire.WireReader;
+/** Handles a session that another holder has opened: it routes messages to the local copy, and serves history. */
+public final class PeerAcceptor implements SessionHandler {
+    /** The copies of a node. */
+    public interface Directory {
+        /** Takes note of an entry, which may create or delete a copy, and returns the latest entry that is known. */
+        PartitionEntry learnEntry(PartitionEntry entry);
+
+        @Nullable
+        Member findMember(PartitionId id);
+    }
+
+    private final Directory directory;
+    private @Nullable PartitionId id;
+    private long nextHistoryIndex;
+    private long endHistoryIndex;
+
+    public PeerAcceptor(Directory directory) {
+        this.directory = directory;
+    }
+
+    @Override
+    public void onMessage(Session session, WireReader reader) {
+        PeerMessage message = PeerMessage.read(reader);
+        if (message instanceof PeerMessage.Hello hello) {
+            id = hello.entry().id();
+            PartitionEntry latest = directory.learnEntry(hello.entry());
+            if (latest.supersedes(hello.entry())) {
+                session.send(new PeerMessage.Hello(latest)::write);
+            }
+            return;
+        }
+        Member member = findMember();
+        if (message instanceof PeerMessage.FetchHistory request) {
+            startHistory(session, member, request);
+        } else if (member != null) {
+            member.handleMessage(session, message);
+        } else {
+            // This node does not know the table yet. The peer opens a new session.
+            session.close();
+        }
+    }
+
+    @Override
+    public void onWritable(Session session) {
+        Member member = findMember();
+        while (nextHistoryIndex < endHistoryIndex && session.isWritable()) {
+            if (member == null || member.getStore().getLog().findChunkStart(nextHistoryIndex) == 0) {
+                session.close();
+                return;
+            }
+            session.send(new PeerMessage.HistoryEntry(member.getStore().getLog().readEntry(nextHistoryIndex++))::write);
+        }
+    }
+
+    private void startHistory(Session session, @Nullable Member member, PeerMessage.FetchHistory request) {
+        if (member == null || !member.getStore().getLogged().getOutline().contains(request.last())) {
+            session.send(new PeerMessage.HistoryAbsent(false)::write);
+            return;
+        }
+        EntryLog log = member.getStore().getLog();
+        long chunkStart = log.findChunkStart(request.last().index());
+        if (chunkStart == 0) {
+            session.send(new PeerMessage.HistoryAbsent(member.isHistoryComplete())::write);
+            return;
+        }
+        nextHistoryIndex = Math.max(chunkStart, request.minIndex());
+        endHistoryIndex = request.last().index() + 1;
+        session.send(new PeerMessage.HistoryStart(nextHistoryIndex, log.computePriorRowsEnd(nextHistoryIndex))::write);
+        onWritable(session);
+    }
+
+    private @Nullable Member findMember() {
+        return id == null ? null : directory.findMember(id);
+    }
+}

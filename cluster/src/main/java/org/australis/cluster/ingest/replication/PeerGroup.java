@@ -1,0 +1,114 @@
+package org.australis.cluster.ingest.replication;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.australis.engine.expression.Term;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.session.TrafficClass;
+import java.util.TreeMap;
+/** The traffic between members that needs no primary: heartbeats, relayed commits and offers. */
+final class PeerGroup {
+    private static final long HEARTBEAT_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
+
+    private final Replica replica;
+    private final Map<String, Peer> peers = new TreeMap<>();
+    private final BitSet activeStreams = new BitSet();
+    private long nextHeartbeatNanos;
+
+    private static final class Peer {
+        private final PeerSession session;
+        private long lastHeardNanos;
+        private PeerMessage.@Nullable Heartbeat lastHeartbeat;
+
+        Peer(PeerSession session, long now) {
+            this.session = session;
+            lastHeardNanos = now;
+        }
+    }
+
+    PeerGroup(Replica replica) {
+        this.replica = replica;
+    }
+
+    /** Connects to the members of the current entry, and passes the entry on to them. */
+    void updatePeers() {
+        List<String> members = replica.isMember() ? replica.getEntry().members() : List.of();
+        for (String name : List.copyOf(peers.keySet())) {
+            if (!members.contains(name)) {
+                Objects.requireNonNull(peers.remove(name)).session.close();
+            }
+        }
+        peers.values().forEach(peer -> peer.session.send(new PeerMessage.Hello(replica.getEntry())));
+        for (String name : members) {
+            if (!name.equals(replica.endpoint.name()) && !peers.containsKey(name)) {
+                PeerSession session = new PeerSession(replica, name, TrafficClass.LIVE, _ -> {});
+                peers.put(name, new Peer(session, replica.endpoint.monotonicNanos()));
+            }
+        }
+    }
+
+    /** Returns the time since the last message from a member; 0 for this node and for others that are no members. */
+    long getSilenceNanos(String name) {
+        Peer peer = peers.get(name);
+        return peer == null ? 0 : replica.endpoint.monotonicNanos() - peer.lastHeardNanos;
+    }
+
+    /** Returns whether every other member has reported a commit in {@code term} and a complete history. */
+    boolean isHistoryComplete(Term term) {
+        return peers.values().stream()
+                .map(peer -> peer.lastHeartbeat)
+                .allMatch(heartbeat -> heartbeat != null
+                        && heartbeat.historyComplete()
+                        && heartbeat.committed().term().equals(term));
+    }
+
+    void recordMessage(String name) {
+        Peer peer = peers.get(name);
+        if (peer != null) {
+            peer.lastHeardNanos = replica.endpoint.monotonicNanos();
+        }
+    }
+
+    void recordSourceActivity(BitSet streams) {
+        activeStreams.or(streams);
+        replica.store.getView().recordSourceActivity(streams);
+    }
+
+    void handleHeartbeat(String name, PeerMessage.Heartbeat heartbeat) {
+        Peer peer = peers.get(name);
+        if (peer != null) {
+            peer.lastHeartbeat = heartbeat;
+        }
+        replica.store.getView().recordSourceActivity(heartbeat.activeStreams());
+        if (replica.store.getLogged().getOutline().contains(heartbeat.committed())) {
+            replica.owner.commit(heartbeat.committed().index());
+        }
+    }
+
+    /** Sends an offer to each member that has credit. A member that misses it gets the segment through the log. */
+    void broadcastOffer(PeerMessage.Offer offer) {
+        for (Peer peer : peers.values()) {
+            if (peer.session.isWritable()) {
+                peer.session.send(offer);
+            }
+        }
+    }
+
+    void sendHeartbeats(boolean historyComplete) {
+        long now = replica.endpoint.monotonicNanos();
+        if (now >= nextHeartbeatNanos) {
+            nextHeartbeatNanos = now + HEARTBEAT_PERIOD_NANOS;
+            PeerMessage heartbeat = new PeerMessage.Heartbeat(
+                    replica.store.getCommitted().getLastPosition(), historyComplete, activeStreams);
+            peers.values().forEach(peer -> peer.session.send(heartbeat));
+            activeStreams.clear();
+        }
+    }
+
+    void close() {
+        peers.values().forEach(peer -> peer.session.close());
+    }
+}

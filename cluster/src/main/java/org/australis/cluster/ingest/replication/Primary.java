@@ -1,0 +1,108 @@
+package org.australis.cluster.ingest.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import java.util.List;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.engine.expression.Term;
+/** The role that orders entries, for one term. */
+public final class Primary {
+    private record CommitWaiter(long index, CompletableFuture<Boolean> future) {}
+
+    private final Replica replica;
+    private final Term term;
+    private final long termStartIndex;
+    private final List<BackupLink> backups = new ArrayList<>();
+    private final Deque<CommitWaiter> commitWaiters = new ArrayDeque<>();
+    private final Runnable commitTask = this::advanceCommit;
+    private boolean closed;
+
+    /** Starts a term whose promise is durable. The log must hold every committed entry. */
+    Primary(Replica replica, Term term) {
+        this.replica = replica;
+        this.term = term;
+        boolean firstTermOfEpoch = replica.store.getLogged().getLastPosition().term().epoch() < term.epoch();
+        append(new LogEntry.TermStart(term));
+        termStartIndex = replica.store.getLog().getLastIndex();
+        List<PartitionEntry.ReplicaSet> predecessors = replica.getEntry().predecessors();
+        for (String member : replica.getEntry().members()) {
+            if (!member.equals(replica.endpoint.name())) {
+                boolean newcomer = firstTermOfEpoch
+                        && !predecessors.isEmpty()
+                        && !predecessors.getLast().members().contains(member);
+                backups.add(new BackupLink(replica, member, term, newcomer, commitTask));
+            }
+        }
+    }
+
+    public Term getTerm() {
+        return term;
+    }
+
+    public void append(LogEntry entry) {
+        append(EncodedEntry.encode(entry), null, PartitionView.NO_ORIGIN);
+    }
+
+    /** Appends an entry and replicates it. {@code decodedRows} are its rows if the caller has decoded them. */
+    public void append(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
+        if (closed) {
+            throw new IllegalStateException("term " + term + " has ended");
+        }
+        replica.store.append(entry, decodedRows, originNanos);
+        for (BackupLink backup : backups) {
+            backup.replicate(replica.store.getLog().getLastIndex(), entry, originNanos);
+        }
+        replica.store.getLog().sync(commitTask);
+    }
+
+    /** Completes when the present log is committed, or fails with UNAVAILABLE when the term ends first. */
+    public CompletableFuture<Boolean> awaitCommit() {
+        long index = replica.store.getLog().getLastIndex();
+        if (index <= replica.store.getCommitted().getLastIndex()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        if (commitWaiters.isEmpty() || commitWaiters.getLast().index() < index) {
+            commitWaiters.add(new CommitWaiter(index, new CompletableFuture<>()));
+        }
+        return commitWaiters.getLast().future();
+    }
+
+    /** Returns whether an entry of this term is committed. */
+    boolean isEstablished() {
+        return replica.store.getCommitted().getLastIndex() >= termStartIndex;
+    }
+
+    void close() {
+        closed = true;
+        backups.forEach(BackupLink::close);
+        AustralisException error = new AustralisException(
+                AustralisException.Code.UNAVAILABLE,
+                "term " + term + " of ingest partition " + replica.getEntry().id() + " ended before the commit");
+        commitWaiters.forEach(waiter -> waiter.future().completeExceptionally(error));
+    }
+
+    private void advanceCommit() {
+        long index = replica.store.getLog().getSyncedIndex();
+        for (BackupLink backup : backups) {
+            index = Math.min(index, backup.getAcknowledgedIndex());
+        }
+        // Entries of earlier terms commit only with one of this term: until then, a log that ends in a later term
+        // than theirs would count as more complete without holding them.
+        if (closed || index < termStartIndex || index <= replica.store.getCommitted().getLastIndex()) {
+            return;
+        }
+        replica.owner.commit(index);
+        backups.forEach(BackupLink::announceCommit);
+        while (!commitWaiters.isEmpty() && commitWaiters.getFirst().index() <= index) {
+            commitWaiters.removeFirst().future().complete(true);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package org.australis.cluster.ingest.replication;
+
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.LogPosition;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.protocol.rpc.Rpc;
+import org.australis.protocol.rpc.RpcMethod;
+import org.australis.engine.expression.Term;
+import org.australis.core.time.Timestamps;
+import java.util.TreeMap;
+/** Asks nodes for the state of their copies of a partition. */
+public final class Probes {
+    public static final RpcMethod<Request, Status> PROBE = new RpcMethod<>("ingest_probe", Request.class, Status.class);
+
+    /** A node counts as unreachable after this long. It adds to the silence that led to the probe. */
+    static final long TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
+
+    private Probes() {}
+
+    /**
+     * A request.
+     *
+     * @param entry the caller's entry, or null before the partition exists
+     * @param promise if not {@link Term#NONE}, the node seals its copy: it durably refuses earlier terms
+     */
+    public record Request(PartitionId id, @Nullable PartitionEntry entry, Term promise) {}
+
+    /**
+     * A response.
+     *
+     * @param ready whether the node knows the table, so that it can become a member
+     * @param trusted whether the node's log is known to hold every entry for which it has counted
+     * @param eligible false while the node has lost committed entries and has not heard from the catalog since
+     * @param hasPrimary whether the node is the primary or hears from one
+     * @param hasDemand whether sources or an operator are waiting at the node
+     */
+    public record Status(
+            boolean ready,
+            @Nullable PartitionEntry entry,
+            LogPosition lastPosition,
+            Term promisedTerm,
+            boolean trusted,
+            boolean eligible,
+            boolean hasPrimary,
+            boolean hasDemand) {
+        public static Status createWithoutCopy(boolean ready, @Nullable PartitionEntry entry) {
+            return new Status(ready, entry, LogPosition.NONE, Term.NONE, false, false, false, false);
+        }
+    }
+
+    /** Returns the statuses of the nodes that answer within the timeout. The future does not fail. */
+    public static CompletableFuture<Map<String, Status>> probeNodes(
+            Rpc rpc, Collection<String> nodes, Request request, long timeoutNanos) {
+        Map<String, Status> statuses = new TreeMap<>();
+        return Futures.collectAll(nodes.stream()
+                        .distinct()
+                        .map(node -> rpc.call(node, PROBE, request, timeoutNanos)
+                                .handle((status, error) -> error == null && statuses.put(node, status) == null))
+                        .toList())
+                .thenApply(_ -> statuses);
+    }
+}

@@ -1,0 +1,199 @@
+package org.australis.cluster.ingest.replication;
+
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.australis.protocol.Endpoint;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.wire.Json;
+import org.australis.protocol.source.LogPosition;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.protocol.session.Session;
+import org.australis.core.storage.SnapshotFile;
+import org.australis.engine.expression.Term;
+import org.australis.core.time.Timestamps;
+import org.australis.cluster.catalog.Transaction;
+/** The state that the roles of one copy share, and the durable part of it. */
+final class Replica {
+    private static final FileFormat FORMAT = new FileFormat("AIMB", 1);
+    private static final long DEMAND_NANOS = 2 * Timestamps.SECOND;
+
+    /**
+     * The content of the membership file.
+     *
+     * @param confirmationNeeded the copy has lost committed entries, so it may also have lost a seal
+     */
+    record Membership(PartitionEntry entry, Term promisedTerm, boolean confirmationNeeded) {}
+
+    /** What the roles ask of their owner. */
+    interface Owner {
+        /** A peer or the catalog has reported an entry, which may be old. */
+        void learnEntry(PartitionEntry entry);
+
+        /** Ends the current role if {@code term} is later than the promised one. The promise is not yet durable. */
+        void promiseTerm(Term term);
+
+        /** Becomes the primary in a new term, if this copy is trusted or {@code promisedTerm} was sealed for it. */
+        void startTerm(Term promisedTerm);
+
+        void commit(long index);
+    }
+
+    final Endpoint endpoint;
+    final Catalog catalog;
+    final RegionTopology topology;
+    final PartitionStore store;
+    final Owner owner;
+    /** Distinguishes this process from earlier ones, whose acknowledgements may have been lost with a disk. */
+    final long incarnation;
+
+    private final SnapshotFile file;
+    private Membership membership;
+    private boolean trusted;
+    private long demandExpiryNanos = Long.MIN_VALUE;
+
+    Replica(
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            PartitionStore store,
+            String directory,
+            PartitionEntry entry,
+            Owner owner) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.topology = topology;
+        this.store = store;
+        this.owner = owner;
+        incarnation = endpoint.environment().random().nextLong();
+        String path = directory + "/membership";
+        file = new SnapshotFile(endpoint.storage(), path, FORMAT);
+        byte[] stored = PartitionStore.readSnapshot(endpoint.storage(), path, file);
+        LogPosition last = store.getLogged().getLastPosition();
+        membership = stored == null
+                ? new Membership(entry, last.term(), last.index() > 0)
+                : Json.decode(stored, Membership.class);
+        if (entry.supersedes(membership.entry())) {
+            setEntry(entry);
+        }
+    }
+
+    PartitionEntry getEntry() {
+        return membership.entry();
+    }
+
+    void setEntry(PartitionEntry entry) {
+        membership = new Membership(entry, membership.promisedTerm(), membership.confirmationNeeded());
+    }
+
+    Term getPromisedTerm() {
+        return membership.promisedTerm();
+    }
+
+    void setPromisedTerm(Term term) {
+        membership = new Membership(membership.entry(), term, membership.confirmationNeeded());
+    }
+
+    boolean isConfirmationNeeded() {
+        return membership.confirmationNeeded();
+    }
+
+    void setConfirmationNeeded(boolean needed) {
+        membership = new Membership(membership.entry(), membership.promisedTerm(), needed);
+    }
+
+    /** Returns whether this process has counted in a commit or has led, and so has lost nothing since. */
+    boolean isTrusted() {
+        return trusted;
+    }
+
+    void markTrusted() {
+        trusted = true;
+    }
+
+    /** Records that a source or an operator is waiting for a commit. */
+    void recordDemand() {
+        demandExpiryNanos = endpoint.monotonicNanos() + DEMAND_NANOS;
+    }
+
+    boolean hasDemand() {
+        return endpoint.monotonicNanos() < demandExpiryNanos;
+    }
+
+    boolean isMember() {
+        return getEntry().members().contains(endpoint.name());
+    }
+
+    boolean isInHomeRegion(String node) {
+        return endpoint.config().getNode(node).region().equals(getEntry().id().region());
+    }
+
+    /** Returns a term of the current epoch that is later than {@code term} and than the promised one. */
+    Term createTermAfter(Term term) {
+        Term latest = Term.max(term, getPromisedTerm());
+        long epoch = getEntry().epoch();
+        return new Term(
+                epoch,
+                latest.epoch() == epoch ? latest.generation() + 1 : 1,
+                endpoint.environment().random().nextLong());
+    }
+
+    Probes.Status createStatus(boolean hasPrimary) {
+        return new Probes.Status(
+                true,
+                getEntry(),
+                store.getLogged().getLastPosition(),
+                getPromisedTerm(),
+                trusted,
+                !isConfirmationNeeded(),
+                hasPrimary,
+                hasDemand());
+    }
+
+    /** Probes nodes, and learns the entries that they report. */
+    CompletableFuture<Map<String, Probes.Status>> probeNodes(Collection<String> nodes, Term promise) {
+        Probes.Request request = new Probes.Request(getEntry().id(), getEntry(), promise);
+        return Probes.probeNodes(endpoint.rpc(), nodes, request, Probes.TIMEOUT_NANOS)
+                .thenApply(statuses -> {
+                    for (Probes.Status status : statuses.values()) {
+                        if (status.entry() != null) {
+                            owner.learnEntry(status.entry());
+                        }
+                    }
+                    return statuses;
+                });
+    }
+
+    /** Returns a transaction that requires the current epoch, or null if the local catalog has another. */
+    @Nullable
+    Transaction createTransaction() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        String name = getEntry().id().toString();
+        if (!getEntry().equals(snapshot.find(PartitionEntry.KIND, name))) {
+            return null;
+        }
+        Transaction transaction = Transaction.create();
+        transaction.requireUnchanged(snapshot, PartitionEntry.KIND, name);
+        return transaction;
+    }
+
+    /** Calls back when the membership, the log and a checkpoint are durable. */
+    void flush(Runnable callback) {
+        file.write(Json.encode(membership), () -> store.flush(callback));
+    }
+
+    void close() {
+        file.close();
+        store.close();
+    }
+
+    static long toLocalOrigin(Session session, long originNanos) {
+        return originNanos == PartitionView.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos);
+    }
+}

@@ -1,0 +1,156 @@
+package org.australis.cluster.ingest.replication;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.australis.protocol.admin.Futures;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.australis.cluster.metadata.PartitionEntry;
+import java.util.Set;
+import org.australis.engine.expression.Term;
+import org.australis.core.time.Timestamps;
+import org.australis.cluster.catalog.Transaction;
+/** Makes this copy's catalog calls, one at a time: set changes, their completion, and confirmation of the epoch. */
+final class SetChanger {
+    private static final Logger LOG = LoggerFactory.getLogger(SetChanger.class);
+    /** With the probe that follows, a member is replaced after 2 s without any answer. */
+    private static final long MAX_SILENCE_NANOS = 1400 * Timestamps.MILLISECOND;
+
+    private static final long RETRY_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+    private static final long REPAIR_PERIOD_NANOS = 10 * Timestamps.SECOND;
+
+    private final Replica replica;
+    private final PeerGroup peers;
+    private final RecoveryDelay recoveryDelay = new RecoveryDelay();
+    private boolean busy;
+    private boolean closed;
+    private long nextAttemptNanos;
+    private long nextRepairNanos;
+
+    SetChanger(Replica replica, PeerGroup peers) {
+        this.replica = replica;
+        this.peers = peers;
+    }
+
+    /** For the primary: replaces silent members, releases the predecessors, or restores the default set. */
+    void maintainSet(boolean historyComplete) {
+        PartitionEntry entry = replica.getEntry();
+        long now = replica.endpoint.monotonicNanos();
+        if (entry.members().stream().anyMatch(this::isSilent)) {
+            proposeChange(entry.members());
+            return;
+        }
+        recoveryDelay.reset();
+        if (!entry.predecessors().isEmpty()) {
+            if (historyComplete && isIdle()) {
+                submitEntry(new PartitionEntry(entry.id(), entry.epoch(), entry.members()));
+            }
+        } else if (now >= nextRepairNanos) {
+            nextRepairNanos = now + REPAIR_PERIOD_NANOS;
+            if (!createPlanner().isDefaultSet(entry.id().region(), entry.members())) {
+                proposeChange(entry.members());
+            }
+        }
+    }
+
+    /** Proposes a set of this node and the best others that answer, preferring {@code preferredNodes}. */
+    void proposeChange(List<String> preferredNodes) {
+        if (!isIdle()) {
+            return;
+        }
+        PartitionEntry entry = replica.getEntry();
+        ReplicaSetPlanner planner = createPlanner();
+        Set<String> nodes = new LinkedHashSet<>(List.of(replica.endpoint.name()));
+        nodes.addAll(preferredNodes);
+        nodes.addAll(planner.listCandidates(entry.id().region(), recoveryDelay.isSplit()));
+        runExclusively(replica.probeNodes(nodes, Term.NONE), statuses -> {
+            if (entry.equals(replica.getEntry())) {
+                List<String> available = nodes.stream()
+                        .filter(node -> (statuses.containsKey(node) && statuses.get(node).ready())
+                                || (replica.isMember() && entry.members().contains(node) && !isSilent(node)))
+                        .toList();
+                submitChange(planner, available);
+            }
+        });
+    }
+
+    /**
+     * Asks the catalog whether the epoch is still current. A copy that has lost data may have forgotten that it was
+     * sealed for a later epoch, and must not help an earlier one to commit.
+     */
+    void confirmEpoch(Runnable callback) {
+        Transaction transaction = isIdle() ? replica.createTransaction() : null;
+        if (transaction != null) {
+            runExclusively(replica.catalog.submit(transaction), isCurrent -> {
+                if (isCurrent) {
+                    callback.run();
+                }
+            });
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void submitChange(ReplicaSetPlanner planner, List<String> available) {
+        PartitionEntry entry = replica.getEntry();
+        long now = replica.endpoint.monotonicNanos();
+        List<String> members = planner.selectMembers(entry.id().region(), available);
+        if (members == null || (!replica.hasDemand() && available.stream().noneMatch(replica::isInHomeRegion))) {
+            recoveryDelay.recordSplit(now);
+        } else if (!entry.members().containsAll(members) || !available.containsAll(entry.members())) {
+            if (!recoveryDelay.isDelayed(now)) {
+                LOG.info("Proposing members {} instead of {} for {}", members, entry.members(), entry.id());
+                submitEntry(entry.createSuccessor(members));
+            }
+        }
+    }
+
+    private void submitEntry(PartitionEntry nextEntry) {
+        Transaction transaction = replica.createTransaction();
+        if (transaction != null) {
+            transaction.put(PartitionEntry.KIND, nextEntry.id().toString(), nextEntry);
+            runExclusively(replica.catalog.submit(transaction), applied -> {
+                if (applied) {
+                    replica.owner.learnEntry(nextEntry);
+                }
+            });
+        }
+    }
+
+    private <T> void runExclusively(CompletableFuture<T> future, Consumer<T> callback) {
+        busy = true;
+        Futures.addCallbacks(
+                future,
+                value -> {
+                    finishCall();
+                    if (!closed) {
+                        callback.accept(value);
+                    }
+                },
+                error -> {
+                    finishCall();
+                    LOG.debug("Catalog call for {} failed: {}", replica.getEntry().id(), error.getMessage());
+                });
+    }
+
+    private void finishCall() {
+        busy = false;
+        nextAttemptNanos = replica.endpoint.monotonicNanos() + RETRY_DELAY_NANOS;
+    }
+
+    private boolean isIdle() {
+        return !busy && replica.endpoint.monotonicNanos() >= nextAttemptNanos;
+    }
+
+    private boolean isSilent(String member) {
+        return peers.getSilenceNanos(member) > MAX_SILENCE_NANOS;
+    }
+
+    private ReplicaSetPlanner createPlanner() {
+        return new ReplicaSetPlanner(replica.endpoint.config(), replica.topology, replica.catalog.getSnapshot());
+    }
+}

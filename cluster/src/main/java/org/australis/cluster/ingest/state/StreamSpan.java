@@ -1,0 +1,29 @@
+package org.australis.cluster.ingest.state;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.function.IntFunction;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.australis.cluster.ingest.log.LogEntry;
+import java.util.Map;
+import org.australis.core.time.Span;
+/** One span of several streams. */
+public record StreamSpan(BitSet streams, long from, long to) {
+    /** Groups the spans that {@code spanFinder} returns for each stream index by span. */
+    public static List<StreamSpan> collect(BitSet streams, IntFunction<List<Span>> spanFinder) {
+        Map<Span, BitSet> streamsBySpan = new LinkedHashMap<>();
+        for (int stream = streams.nextSetBit(0); stream >= 0; stream = streams.nextSetBit(stream + 1)) {
+            for (Span span : spanFinder.apply(stream)) {
+                streamsBySpan.computeIfAbsent(span, _ -> new BitSet()).set(stream);
+            }
+        }
+        List<StreamSpan> result = new ArrayList<>();
+        streamsBySpan.forEach((span, spanStreams) -> result.add(new StreamSpan(spanStreams, span.from(), span.to())));
+        return result;
+    }
+
+    public boolean equalsExtentOf(LogEntry.Segment segment) {
+        return from == segment.from() && to == segment.to() && streams.equals(segment.streams());
+    }
+}

@@ -1,0 +1,252 @@
+package org.australis.cluster.ingest.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import java.util.BitSet;
+import org.australis.core.io.Clock;
+import org.australis.cluster.ingest.state.Coverage;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.state.PartitionState;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.core.time.Span;
+import org.australis.cluster.ingest.state.StreamProgress;
+import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.time.Timestamps;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
+public final class MemberView implements PartitionView {
+    private static final long REPLAY_NANOS = 5 * Timestamps.SECOND;
+    private static final int MAX_REPLAY_COUNT = 1 << 15;
+    private static final long SOURCE_TIMEOUT_NANOS = Timestamps.SECOND;
+    private static final long RESULT_CACHE_BYTES = 8 << 20;
+    private static final int RESULT_CACHE_COUNT = 16;
+
+    private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}
+
+    private record Step(long from, long limit, int maxRowCount) {}
+
+    private final PartitionStore store;
+    private final Clock clock;
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+    private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
+    private final BatchCache<Span> readResults = new BatchCache<>(RESULT_CACHE_BYTES, RESULT_CACHE_COUNT);
+    private final LinkedHashMap<Step, Long> stepEnds = new LinkedHashMap<>();
+    /** One per logged stream. The committed streams are a prefix. */
+    private final List<MemberStream> streams = new ArrayList<>();
+
+    private List<MemberStream> committedStreams = List.of();
+    private long consumerFloor = Timestamps.BEGINNING;
+
+    MemberView(PartitionStore store, Clock clock) {
+        this.store = store;
+        this.clock = clock;
+    }
+
+    @Override
+    public List<? extends StreamView> getStreams() {
+        return committedStreams;
+    }
+
+    @Override
+    public long getFenceTime(long membershipVersion) {
+        long time = Timestamps.END;
+        for (PartitionState.Fence fence : store.getCommitted().getFences().reversed()) {
+            if (fence.membershipVersion() <= membershipVersion) {
+                break;
+            }
+            time = fence.time();
+        }
+        return time;
+    }
+
+    @Override
+    public long getRetainedFrom() {
+        return store.getLog().getRetainedFrom();
+    }
+
+    @Override
+    public long findStepEnd(long from, long limit, int maxRowCount) {
+        Step step = new Step(from, limit, maxRowCount);
+        Long end = stepEnds.get(step);
+        if (end == null) {
+            end = store.findStepEnd(from, limit, maxRowCount);
+            stepEnds.put(step, end);
+            if (stepEnds.size() > RESULT_CACHE_COUNT) {
+                stepEnds.pollFirstEntry();
+            }
+        }
+        return end;
+    }
+
+    @Override
+    public Batch read(long from, long to) {
+        if (from < getRetainedFrom()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "cannot read " + new Span(from, to) + ": this member has no rows before "
+                            + Timestamps.format(getRetainedFrom()));
+        }
+        return readResults.getOrLoad(new Span(from, to), () -> store.readRows(from, to));
+    }
+
+    public long getConsumerFloor() {
+        return consumerFloor;
+    }
+
+    @Override
+    public void setConsumerFloor(long time) {
+        consumerFloor = time;
+    }
+
+    @Override
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+        removeOldArrivals();
+        for (Arrival arrival : recentArrivals) {
+            listener.onReceive(arrival.streamIndexes(), arrival.from(), arrival.to(), arrival.originNanos());
+        }
+    }
+
+    @Override
+    public void removeListener(Listener listener) {
+        listeners.remove(listener);
+    }
+
+    /** Records a sign of life from the sources of some streams. */
+    public void recordSourceActivity(BitSet streamIndexes) {
+        long now = clock.monotonicNanos();
+        for (int index = streamIndexes.nextSetBit(0);
+                index >= 0 && index < streams.size();
+                index = streamIndexes.nextSetBit(index + 1)) {
+            streams.get(index).activityExpiryNanos = now + SOURCE_TIMEOUT_NANOS;
+        }
+    }
+
+    /** Removes all listeners and tells them to start again. */
+    public void resetListeners() {
+        int streamCount = store.getCommitted().getStreams().size();
+        committedStreams = List.copyOf(streams.subList(0, streamCount));
+        List<Listener> removedListeners = List.copyOf(listeners);
+        listeners.clear();
+        removedListeners.forEach(Listener::onReset);
+    }
+
+    /** Forgets all but the logged segments. */
+    void rebuild() {
+        streams.clear();
+        recentArrivals.clear();
+        readResults.removeIf(_ -> true);
+        stepEnds.clear();
+        addLoggedStreams();
+        resetListeners();
+    }
+
+    void addLoggedStreams() {
+        List<StreamProgress> loggedStreams = store.getLogged().getStreams();
+        while (streams.size() < loggedStreams.size()) {
+            streams.add(new MemberStream(streams.size(), loggedStreams.get(streams.size())));
+        }
+    }
+
+    /** Returns the parts of a segment that are not yet readable. */
+    List<StreamSpan> findUnreceivedParts(LogEntry.Segment segment) {
+        return StreamSpan.collect(
+                segment.streams(), index -> streams.get(index).received.findGaps(segment.from(), segment.to()));
+    }
+
+    /** Makes a stored segment readable. */
+    void addSegment(LogEntry.Segment segment, long originNanos) {
+        List<StreamSpan> parts = findUnreceivedParts(segment);
+        if (!parts.isEmpty() && segment.rowCount() > 0) {
+            readResults.removeIf(span -> segment.mayHaveRowsIn(span.from(), span.to()));
+            stepEnds.keySet().removeIf(step -> segment.mayHaveRowsIn(step.from(), step.limit()));
+        }
+        for (StreamSpan part : parts) {
+            part.streams().stream().forEach(index -> streams.get(index).received.add(part.from(), part.to()));
+        }
+        if (originNanos != NO_ORIGIN) {
+            recordSourceActivity(segment.streams());
+        }
+        for (StreamSpan part : parts) {
+            int[] indexes = part.streams().get(0, committedStreams.size()).stream().toArray();
+            long finiteEnd = Math.clamp(segment.getFiniteEnd(), part.from(), part.to());
+            notifyArrival(new Arrival(indexes, part.from(), finiteEnd, originNanos));
+            notifyArrival(new Arrival(indexes, finiteEnd, part.to(), NO_ORIGIN));
+        }
+    }
+
+    void notifyCommit() {
+        listeners.forEach(Listener::onCommit);
+    }
+
+    private void notifyArrival(Arrival arrival) {
+        if (arrival.from() == arrival.to() || arrival.streamIndexes().length == 0) {
+            return;
+        }
+        if (arrival.originNanos() != NO_ORIGIN) {
+            recentArrivals.add(arrival);
+            removeOldArrivals();
+        }
+        for (Listener listener : listeners) {
+            listener.onReceive(arrival.streamIndexes(), arrival.from(), arrival.to(), arrival.originNanos());
+        }
+    }
+
+    private void removeOldArrivals() {
+        long oldestNanos = clock.monotonicNanos() - REPLAY_NANOS;
+        while (!recentArrivals.isEmpty()
+                && (recentArrivals.getFirst().originNanos() < oldestNanos || recentArrivals.size() > MAX_REPLAY_COUNT)) {
+            recentArrivals.removeFirst();
+        }
+    }
+
+    private final class MemberStream implements StreamView {
+        private final int index;
+        private final TableEntry.Stream definition;
+        /** The logged and the offered spans. */
+        private final Coverage received;
+
+        private long activityExpiryNanos = Long.MIN_VALUE;
+
+        MemberStream(int index, StreamProgress logged) {
+            this.index = index;
+            definition = logged.getDefinition();
+            received = new Coverage(definition.start());
+            logged.getCoverage().listSpans().forEach(span -> received.add(span.from(), span.to()));
+        }
+
+        @Override
+        public TableEntry.Stream getDefinition() {
+            return definition;
+        }
+
+        @Override
+        public long getCommittedFrontier() {
+            return store.getCommitted().getStream(index).getCoverage().getFrontier();
+        }
+
+        @Override
+        public long getLiveFrontier() {
+            return received.getLastBoundary();
+        }
+
+        @Override
+        public boolean isReceived(long from, long to) {
+            return from >= getRetainedFrom() && received.contains(from, to);
+        }
+
+        @Override
+        public boolean isSourceResponsive() {
+            return store.getCommitted().getStream(index).getState() != StreamState.ACTIVE
+                    || clock.monotonicNanos() < activityExpiryNanos;
+        }
+    }
+}

@@ -1,0 +1,275 @@
+package org.australis.cluster.ingest.store;
+
+import java.util.ArrayList;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.cluster.ingest.log.ChunkDirectory;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.EntryLog;
+import org.australis.core.io.Environment;
+import org.australis.core.storage.FileFormat;
+import java.util.List;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.ingest.state.PartitionState;
+import org.australis.core.storage.SnapshotFile;
+import org.australis.core.io.Storage;
+import org.australis.cluster.ingest.state.StreamProgress;
+import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.core.schema.TableDefinition;
+import java.io.UncheckedIOException;
+/**
+ * One member's copy of a partition. It keeps two states, one at the commit index and one at the end of the log, so the
+ * uncommitted entries between them take no memory. A checkpoint of the committed state bounds the replay at a restart.
+ */
+public final class PartitionStore {
+    private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("AICP", 1);
+    /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
+    private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
+
+    private final TableDefinition table;
+    private final SnapshotFile checkpointFile;
+    private final EntryLog log;
+    private final RowLog rows;
+    private final OfferLog offers;
+    private final MemberView view;
+    private PartitionState committed;
+    private PartitionState logged;
+    private @Nullable StreamColumns columns;
+    private long checkpointIndex;
+
+    /** Opens or creates the copy in {@code directory}. Call {@link #flush} and wait for it before appending. */
+    public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
+        this.table = table;
+        String checkpointPath = directory + "/checkpoint";
+        checkpointFile = new SnapshotFile(environment.storage(), checkpointPath, CHECKPOINT_FORMAT);
+        byte[] checkpoint = readSnapshot(environment.storage(), checkpointPath, checkpointFile);
+        committed = checkpoint == null ? new PartitionState() : PartitionState.decode(checkpoint);
+        checkpointIndex = committed.getLastIndex();
+        log = new EntryLog(environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd());
+        rows = new RowLog(log);
+        offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
+        logged = replayUncommittedEntries();
+        view = new MemberView(this, environment.clock());
+        view.rebuild();
+    }
+
+    /** Returns the value of a snapshot file, or null if it is absent or damaged. A damaged file is renamed. */
+    public static byte @Nullable [] readSnapshot(Storage storage, String path, SnapshotFile file) {
+        try {
+            return file.read();
+        } catch (AustralisException exception) {
+            if (exception.code() != AustralisException.Code.CORRUPT) {
+                throw exception;
+            }
+            ChunkDirectory.quarantineFile(storage, path, exception);
+            return null;
+        }
+    }
+
+    public PartitionState getCommitted() {
+        return committed;
+    }
+
+    /** Returns the state at the end of the log. */
+    public PartitionState getLogged() {
+        return logged;
+    }
+
+    public EntryLog getLog() {
+        return log;
+    }
+
+    public MemberView getView() {
+        return view;
+    }
+
+    /** Returns the columns for the logged streams. */
+    public StreamColumns getColumns() {
+        if (columns == null) {
+            columns = new StreamColumns(
+                    table, logged.getStreams().stream().map(StreamProgress::getDefinition).toList());
+        }
+        return columns;
+    }
+
+    /**
+     * Appends an entry and makes it readable.
+     *
+     * @param decodedRows the entry's rows if the caller has decoded them
+     */
+    public void append(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
+        rows.append(encoded, decodedRows);
+        logged.apply(encoded.entry());
+        if (encoded.entry() instanceof LogEntry.StreamCreation) {
+            columns = null;
+            view.addLoggedStreams();
+        } else if (encoded.entry() instanceof LogEntry.Segment segment) {
+            if (!offers.isEmpty() && offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns())) {
+                discardOffers();
+            }
+            view.addSegment(segment, originNanos);
+        }
+    }
+
+    /** Makes those parts of a segment readable that are not yet, without logging them. */
+    public void offer(EncodedEntry encoded, long originNanos) {
+        if (!(encoded.entry() instanceof LogEntry.Segment segment)
+                || segment.streams().length() > committed.getStreams().size()) {
+            return;
+        }
+        for (StreamSpan part : view.findUnreceivedParts(segment)) {
+            if (part.equalsExtentOf(segment)) {
+                offers.add(segment, encoded, null);
+                view.addSegment(segment, originNanos);
+            } else {
+                SegmentRows piece = SegmentRows.decode(encoded).cut(part, getColumns());
+                offers.add(piece.segment(), piece.encoded(), piece.rows());
+                view.addSegment(piece.segment(), originNanos);
+            }
+        }
+    }
+
+    /** Advances the commit index. The log must equal the committed log up to {@code index}. */
+    public void commit(long index) {
+        if (index <= committed.getLastIndex()) {
+            return;
+        }
+        int streamCount = committed.getStreams().size();
+        int fenceCount = committed.getFences().size();
+        while (committed.getLastIndex() < index) {
+            committed.apply(log.getEntry(committed.getLastIndex() + 1));
+        }
+        if (committed.getStreams().size() != streamCount || committed.getFences().size() != fenceCount) {
+            view.resetListeners();
+            // A member that restarts in a cut-off region can serve only the streams that it knows to be committed.
+            writeCheckpoint(() -> {});
+        } else {
+            view.notifyCommit();
+        }
+        if (!offers.isEmpty()) {
+            offers.releaseCommitted(committed);
+        }
+    }
+
+    /**
+     * Removes the uncommitted entries after {@code index}. A few segments stay readable as offers, so that a change of
+     * primary does not interrupt tentative output. Call {@link #flush} and wait for it before appending.
+     */
+    public void truncateAfter(long index) {
+        if (index < committed.getLastIndex()) {
+            throw new IllegalArgumentException("index " + index + " is below commit index " + committed.getLastIndex());
+        }
+        if (index >= log.getLastIndex()) {
+            return;
+        }
+        boolean salvageable = log.getLastIndex() - index <= MAX_SALVAGED_ENTRY_COUNT
+                && logged.getStreams().size() == committed.getStreams().size();
+        try {
+            for (long removed = index + 1; salvageable && removed <= log.getLastIndex(); removed++) {
+                if (log.getEntry(removed) instanceof LogEntry.Segment) {
+                    offers.addAbsentParts(SegmentRows.decode(log.readEntry(removed)), getColumns());
+                }
+            }
+        } catch (UncheckedIOException exception) {
+            salvageable = false;
+        }
+        log.truncateAfter(index);
+        rows.evictAfter(index);
+        logged = replayUncommittedEntries();
+        columns = null;
+        if (!salvageable) {
+            discardOffers();
+        }
+    }
+
+    /**
+     * Continues from a committed state that is ahead of the log, which must be a prefix of the committed log. The entries
+     * between them are copied later. Call {@link #flush} and wait for it before appending.
+     */
+    public void installState(byte[] encodedState) {
+        PartitionState state = PartitionState.decode(encodedState);
+        log.skipTo(state.getLastIndex(), state.getRowsEnd());
+        committed = state;
+        logged = replayUncommittedEntries();
+        columns = null;
+        discardOffers();
+    }
+
+    /** Calls back when the log and a checkpoint are durable. */
+    public void flush(Runnable callback) {
+        log.sync(() -> writeCheckpoint(callback));
+    }
+
+    /** Writes a checkpoint if there is progress, and deletes the oldest rows before {@code time} that one covers. */
+    public void checkpointAndTrim(long time) {
+        log.trim(checkpointIndex, time);
+        if (committed.getLastIndex() > checkpointIndex) {
+            writeCheckpoint(() -> {});
+        }
+    }
+
+    /** Returns whether the log has the same rows in {@code part} as {@code segment} has. */
+    public boolean hasEqualRows(StreamSpan part, SegmentRows segment) {
+        return rows.hasEqualRows(log.getContiguousStart(), part, segment.segment(), segment::rows, getColumns());
+    }
+
+    /** Closes the files. No further callback runs. */
+    public void close() {
+        view.resetListeners();
+        checkpointFile.close();
+        log.close();
+        offers.getLog().close();
+    }
+
+    Batch readRows(long from, long to) {
+        List<Batch> batches = new ArrayList<>();
+        log.visitSegments(log.getContiguousStart(), from, to, (index, segment) -> {
+            Batch batch = rows.readRows(index);
+            batches.add(from <= segment.firstRowTime() && segment.rowsEnd() <= to ? batch : batch.slice(from, to));
+            return true;
+        });
+        if (!offers.isEmpty()) {
+            offers.readUnloggedRows(from, to, logged, getColumns(), batches);
+        }
+        return Batch.concatenate(batches.reversed());
+    }
+
+    long findStepEnd(long from, long limit, int maxRowCount) {
+        long bound = Math.min(
+                limit,
+                Math.min(log.findRowCountBound(from, maxRowCount), offers.getLog().findRowCountBound(from, maxRowCount)));
+        List<LogEntry.Segment> segments = new ArrayList<>();
+        log.visitSegments(log.getContiguousStart(), from, bound, (_, segment) -> segments.add(segment));
+        if (!offers.isEmpty()) {
+            offers.getLog().visitSegments(offers.getFirstIndex(), from, bound, (_, segment) -> {
+                if (!logged.getStream(segment.streams().nextSetBit(0)).getCoverage().contains(segment.from(), segment.to())) {
+                    segments.add(segment);
+                }
+                return true;
+            });
+        }
+        return StepPlanner.findStepEnd(segments, from, bound, maxRowCount);
+    }
+
+    private void discardOffers() {
+        offers.clear();
+        view.rebuild();
+    }
+
+    private PartitionState replayUncommittedEntries() {
+        PartitionState state = PartitionState.decode(committed.encode());
+        while (state.getLastIndex() < log.getLastIndex()) {
+            state.apply(log.getEntry(state.getLastIndex() + 1));
+        }
+        return state;
+    }
+
+    private void writeCheckpoint(Runnable callback) {
+        long index = committed.getLastIndex();
+        checkpointFile.write(committed.encode(), () -> {
+            checkpointIndex = index;
+            callback.run();
+        });
+    }
+}

@@ -1,0 +1,79 @@
+package org.australis.cluster.ingest.store;
+
+import org.australis.core.batch.Batch;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.EntryLog;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.jspecify.annotations.Nullable;
+import org.australis.core.batch.RowHash;
+import org.australis.cluster.ingest.state.StreamSpan;
+import java.util.function.Supplier;
+/** Reads the rows of an {@link EntryLog} through a cache of decoded batches. */
+final class RowLog {
+    private static final long CACHE_BYTES = 8 << 20;
+
+    private final EntryLog log;
+    private final BatchCache<Long> batchesByIndex = new BatchCache<>(CACHE_BYTES, Integer.MAX_VALUE);
+
+    RowLog(EntryLog log) {
+        this.log = log;
+    }
+
+    EntryLog getLog() {
+        return log;
+    }
+
+    /** Appends an entry. {@code rows} are its rows if the caller has decoded them. */
+    void append(EncodedEntry entry, @Nullable Batch rows) {
+        log.append(entry);
+        if (rows != null && !rows.isEmpty()) {
+            batchesByIndex.getOrLoad(log.getLastIndex(), () -> rows);
+        }
+    }
+
+    /** Drops the cached rows of the entries after {@code index}. */
+    void evictAfter(long index) {
+        batchesByIndex.removeIf(cachedIndex -> cachedIndex > index);
+    }
+
+    Batch readRows(long index) {
+        return batchesByIndex.getOrLoad(index, () -> log.readEntry(index).decodeRows());
+    }
+
+    /**
+     * Returns whether the entries from {@code minIndex} on have the same rows in {@code part} as {@code segment} has. It
+     * compares row counts and 64-bit digests, and decodes only segments that the part cuts.
+     */
+    boolean hasEqualRows(
+            long minIndex, StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
+        Fingerprint expected = new Fingerprint();
+        expected.add(part, segment, rows, columns);
+        Fingerprint actual = new Fingerprint();
+        log.visitSegments(minIndex, part.from(), part.to(), (index, stored) -> {
+            actual.add(part, stored, () -> readRows(index), columns);
+            return actual.rowCount <= expected.rowCount;
+        });
+        return actual.rowCount == expected.rowCount && actual.digest == expected.digest;
+    }
+
+    private static final class Fingerprint {
+        private long rowCount;
+        private long digest;
+
+        void add(StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
+            if (!segment.mayHaveRowsIn(part.from(), part.to()) || !segment.streams().intersects(part.streams())) {
+                return;
+            }
+            if (part.from() <= segment.firstRowTime()
+                    && segment.rowsEnd() <= part.to()
+                    && part.streams().equals(segment.streams())) {
+                rowCount += segment.rowCount();
+                digest += segment.digest();
+            } else {
+                Batch selected = columns.selectRows(segment, rows.get(), part);
+                rowCount += selected.rowCount();
+                digest += RowHash.computeDigest(selected);
+            }
+        }
+    }
+}

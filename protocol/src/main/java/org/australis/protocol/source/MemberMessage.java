@@ -1,0 +1,80 @@
+package org.australis.protocol.source;
+
+import org.australis.core.AustralisException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+/** A message from a member to a source. */
+public sealed interface MemberMessage {
+    /** The ordinals are part of the wire format. */
+    enum Type {
+        STATUS,
+        RECEIPT,
+        COMMIT
+    }
+
+    void write(WireWriter writer);
+
+    static MemberMessage read(WireReader reader) {
+        return switch (reader.readEnum(Type.values())) {
+            case STATUS -> new Status(reader.readVarLong(), reader.readList(WireReader::readString), Term.read(reader));
+            case RECEIPT ->
+                new Receipt(
+                        reader.readVarLong(),
+                        reader.readBoolean() ? LogPosition.read(reader) : null,
+                        reader.readBoolean()
+                                ? new AustralisException(
+                                        reader.readEnum(AustralisException.Code.values()), reader.readString())
+                                : null);
+            case COMMIT -> new Commit(LogOutline.read(reader));
+        };
+    }
+
+    /**
+     * The replica set as the sender knows it.
+     *
+     * @param primaryTerm the term in which the sender is the primary, or {@link Term#NONE}
+     */
+    record Status(long epoch, List<String> members, Term primaryTerm) implements MemberMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.STATUS);
+            writer.writeVarLong(epoch);
+            writer.writeList(members, WireWriter::writeString);
+            primaryTerm.write(writer);
+        }
+    }
+
+    /**
+     * The answer to a segment. With a position, the segment is acknowledged, or refused if there is a refusal, once that
+     * position is committed; so a member keeps no state per unacknowledged segment. Without a position, a refusal is
+     * final at once, and otherwise the source must send the segment again.
+     */
+    record Receipt(long segmentId, @Nullable LogPosition position, @Nullable AustralisException refusal)
+            implements MemberMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.RECEIPT);
+            writer.writeVarLong(segmentId);
+            writer.writeBoolean(position != null);
+            if (position != null) {
+                position.write(writer);
+            }
+            writer.writeBoolean(refusal != null);
+            if (refusal != null) {
+                writer.writeEnum(refusal.code());
+                writer.writeString(String.valueOf(refusal.getMessage()));
+            }
+        }
+    }
+
+    /** Announces the committed prefix of the log. The outline may omit old terms. */
+    record Commit(LogOutline committed) implements MemberMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.COMMIT);
+            committed.write(writer);
+        }
+    }
+}

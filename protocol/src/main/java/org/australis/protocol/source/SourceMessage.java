@@ -1,0 +1,81 @@
+package org.australis.protocol.source;
+
+import java.util.List;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+/** A message from a source to a member. */
+public sealed interface SourceMessage {
+    /** The origin of backlog. */
+    long NO_ORIGIN = Long.MIN_VALUE;
+
+    /** The largest encoded size of the rows of one segment. */
+    int MAX_SEGMENT_BYTES = 16 << 20;
+
+    /** The ordinals are part of the wire format. */
+    enum Type {
+        HELLO,
+        SEGMENT,
+        HEARTBEAT
+    }
+
+    void write(WireWriter writer);
+
+    static SourceMessage read(WireReader reader) {
+        return switch (reader.readEnum(Type.values())) {
+            case HELLO -> new Hello(reader.readString(), reader.readString(), reader.readBoolean());
+            case SEGMENT ->
+                new Segment(
+                        reader.readVarLong(),
+                        reader.readList(WireReader::readString),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readLong(),
+                        reader.readBytes());
+            case HEARTBEAT -> new Heartbeat(reader.readList(WireReader::readString));
+        };
+    }
+
+    /**
+     * The first message of a session. It selects the partition.
+     *
+     * @param watching whether the member announces its status and commits on this session
+     */
+    record Hello(String table, String region, boolean watching) implements SourceMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.HELLO);
+            writer.writeString(table);
+            writer.writeString(region);
+            writer.writeBoolean(watching);
+        }
+    }
+
+    /**
+     * All rows of some streams in {@code [from, to)}. The member answers each with one receipt, in order.
+     *
+     * @param originNanos when the segment was first sent, on the source's monotonic clock, or {@link #NO_ORIGIN}
+     * @param rows in the form of {@code BatchCodec}
+     */
+    record Segment(long id, List<String> streams, long from, long to, long originNanos, byte[] rows)
+            implements SourceMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.SEGMENT);
+            writer.writeVarLong(id);
+            writer.writeList(streams, WireWriter::writeString);
+            writer.writeLong(from);
+            writer.writeLong(to);
+            writer.writeLong(originNanos);
+            writer.writeBytes(rows);
+        }
+    }
+
+    /** A sign of life for {@code addedStreams} and for all streams that the session has named before. */
+    record Heartbeat(List<String> addedStreams) implements SourceMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.HEARTBEAT);
+            writer.writeList(addedStreams, WireWriter::writeString);
+        }
+    }
+}
