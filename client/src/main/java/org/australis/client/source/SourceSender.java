@@ -1,27 +1,217 @@
 package org.australis.client.source;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import org.australis.client.admin.AdminClient;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import java.util.concurrent.CompletableFuture;
 import org.australis.protocol.Endpoint;
-
-/** Sends the segments of one table to its ingest partitions, and keeps each until it is acknowledged. */
+import org.australis.protocol.admin.Futures;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.australis.core.io.Scheduler;
+import org.australis.protocol.source.SourceMessage;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+/**
+ * Sends the segments of one table to its ingest partitions, and keeps each until it is acknowledged. Call it on the
+ * endpoint's event loop. It retries for as long as the cluster is unreachable.
+ */
 public final class SourceSender {
-    public SourceSender(Endpoint endpoint, String table) {}
+    private static final Logger LOG = LoggerFactory.getLogger(SourceSender.class);
+    private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final long DESCRIBE_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
+    /** Without a primary for this long, the members that the sender knows may all have been replaced. */
+    private static final long MEMBER_REFRESH_NANOS = 3 * Timestamps.SECOND;
+    /** The node that describes the table may have a stale catalog, so an unknown stream is refused only after this. */
+    private static final long UNKNOWN_STREAM_NANOS = 2 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final String table;
+    private final AdminClient admin;
+    private final Spool spool;
+    private final Scheduler.Timer pollTimer;
+    private final Map<String, PartitionChannel> channelsByRegion = new TreeMap<>();
+    private final Map<String, String> regionsByStream = new HashMap<>();
+    private final Map<Long, PendingSegment> pendingSegments = new LinkedHashMap<>();
+    private final Map<Long, PendingSegment> unroutedSegments = new LinkedHashMap<>();
+    private Map<String, List<String>> membersByRegion = Map.of();
+    private List<String> lastStreams = List.of();
+    private long nextSegmentId = 1;
+    private long nextDescribeNanos;
+    private long nextMemberRefreshNanos;
+    private boolean describing;
+    private boolean closed;
+
+    public SourceSender(Endpoint endpoint, String table) {
+        this.endpoint = endpoint;
+        this.table = table.toLowerCase(Locale.ROOT);
+        admin = new AdminClient(endpoint);
+        spool = new Spool(endpoint.storage(), "spool/" + Long.toHexString(endpoint.environment().random().nextLong()));
+        pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+        describeTable();
+    }
 
     /**
      * Sends all rows that {@code streams} have in {@code [from, to)}. The future completes when every ingest member has
-     * synced them, and fails with INVALID, NOT_FOUND or CONFLICT if they are refused. Cancelling it stops the resending.
+     * synced them, and fails with INVALID, NOT_FOUND, LIMIT_EXCEEDED or CONFLICT if they are refused. Cancelling it stops
+     * the resending; the segment may still be committed.
+     *
+     * @param streams of one region
+     * @param from {@code Timestamps.BEGINNING} for the start of the streams
+     * @param to {@code Timestamps.END} closes the streams
+     * @param rows with all columns of the table. For one stream, the stream and site columns may be NULL.
      */
     public CompletableFuture<Void> send(List<String> streams, long from, long to, Batch rows) {
-        throw new UnsupportedOperationException();
+        PendingSegment segment;
+        try {
+            segment = createSegment(streams, from, to, rows);
+        } catch (AustralisException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+        pendingSegments.put(segment.id, segment);
+        Futures.addCallbacks(segment.future, _ -> removeSegment(segment), _ -> removeSegment(segment));
+        if (!tryRoute(segment)) {
+            unroutedSegments.put(segment.id, segment);
+        }
+        return segment.future;
     }
 
     /** Returns the encoded size of the unacknowledged segments, in memory and spooled. */
     public long getUnacknowledgedBytes() {
-        throw new UnsupportedOperationException();
+        return spool.getTotalBytes();
     }
 
     /** Closes the sessions, deletes the spool and fails the unacknowledged segments with UNAVAILABLE. */
-    public void close() {}
+    public void close() {
+        closed = true;
+        pollTimer.cancel();
+        channelsByRegion.values().forEach(PartitionChannel::close);
+        List.copyOf(pendingSegments.values()).forEach(segment -> segment.complete(createClosedError()));
+        spool.close();
+    }
+
+    private PendingSegment createSegment(List<String> streams, long from, long to, Batch rows) {
+        if (closed) {
+            throw createClosedError();
+        }
+        if (streams.isEmpty()) {
+            throw AustralisException.invalid("segment " + new Span(from, to) + " names no stream");
+        }
+        byte[] encodedRows = BatchCodec.encode(rows);
+        if (encodedRows.length > SourceMessage.MAX_SEGMENT_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the rows of segment " + new Span(from, to) + " take " + encodedRows.length + " bytes; the limit is "
+                            + SourceMessage.MAX_SEGMENT_BYTES);
+        }
+        // A source usually names the same streams each time, and a long outage leaves many segments.
+        if (!streams.equals(lastStreams)) {
+            lastStreams = List.copyOf(streams);
+        }
+        try {
+            return new PendingSegment(nextSegmentId++, lastStreams, from, to, endpoint.monotonicNanos(), spool, encodedRows);
+        } catch (UncheckedIOException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "cannot spool segment " + new Span(from, to) + ": " + exception.getMessage(), exception);
+        }
+    }
+
+    private void removeSegment(PendingSegment segment) {
+        segment.releaseRows();
+        pendingSegments.remove(segment.id);
+        unroutedSegments.remove(segment.id);
+        channelsByRegion.values().forEach(channel -> channel.removeSegment(segment));
+    }
+
+    /** Hands a segment to its channel or refuses it. Returns false if one of its streams is unknown. */
+    private boolean tryRoute(PendingSegment segment) {
+        if (findUnknownStream(segment) != null) {
+            return false;
+        }
+        String region = Objects.requireNonNull(regionsByStream.get(segment.streams.getFirst()));
+        for (String stream : segment.streams) {
+            if (!region.equals(regionsByStream.get(stream))) {
+                segment.complete(AustralisException.invalid("streams '" + segment.streams.getFirst() + "' and '" + stream
+                        + "' are in different regions, so they cannot share a segment"));
+                return true;
+            }
+        }
+        channelsByRegion
+                .computeIfAbsent(region, _ -> new PartitionChannel(endpoint, table, region, listMembers(region)))
+                .addSegment(segment);
+        return true;
+    }
+
+    private @Nullable String findUnknownStream(PendingSegment segment) {
+        return segment.streams.stream().filter(stream -> !regionsByStream.containsKey(stream)).findFirst().orElse(null);
+    }
+
+    private List<String> listMembers(String region) {
+        return membersByRegion.getOrDefault(region, List.of());
+    }
+
+    private void poll() {
+        long now = endpoint.monotonicNanos();
+        List.copyOf(channelsByRegion.values()).forEach(PartitionChannel::poll);
+        if (channelsByRegion.values().stream().allMatch(PartitionChannel::hasResponsivePrimary)) {
+            nextMemberRefreshNanos = now + MEMBER_REFRESH_NANOS;
+        }
+        if (!describing && now >= (unroutedSegments.isEmpty() ? nextMemberRefreshNanos : nextDescribeNanos)) {
+            describeTable();
+        }
+    }
+
+    private void describeTable() {
+        describing = true;
+        long startNanos = endpoint.monotonicNanos();
+        Futures.addCallbacks(
+                admin.describeTable(table),
+                description -> {
+                    description.streams().forEach(stream -> regionsByStream.put(stream.name(), stream.region()));
+                    membersByRegion = description.membersByRegion();
+                    finishDescription(startNanos, null);
+                },
+                error -> finishDescription(startNanos, error));
+    }
+
+    private void finishDescription(long startNanos, @Nullable AustralisException error) {
+        describing = false;
+        nextDescribeNanos = endpoint.monotonicNanos() + DESCRIBE_PERIOD_NANOS;
+        nextMemberRefreshNanos = endpoint.monotonicNanos() + MEMBER_REFRESH_NANOS;
+        if (closed) {
+            return;
+        }
+        if (error != null && error.code() == AustralisException.Code.UNAVAILABLE) {
+            LOG.debug("Cannot describe table {}: {}", table, error.getMessage());
+            return;
+        }
+        channelsByRegion.forEach((region, channel) -> {
+            if (!channel.hasResponsivePrimary()) {
+                channel.addMembers(listMembers(region));
+            }
+        });
+        for (PendingSegment segment : List.copyOf(unroutedSegments.values())) {
+            if (segment.future.isDone() || tryRoute(segment)) {
+                unroutedSegments.remove(segment.id);
+            } else if (segment.getAgeNanos(startNanos) >= UNKNOWN_STREAM_NANOS) {
+                segment.complete(error != null ? error : new AustralisException(
+                        AustralisException.Code.NOT_FOUND, "table '" + table + "' has no stream '" + findUnknownStream(segment) + "'"));
+            }
+        }
+    }
+
+    private AustralisException createClosedError() {
+        return new AustralisException(
+                AustralisException.Code.UNAVAILABLE, "the source of table '" + table + "' was closed before the acknowledgement");
+    }
 }

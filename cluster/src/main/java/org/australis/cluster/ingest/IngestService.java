@@ -1,19 +1,196 @@
 package org.australis.cluster.ingest;
 
+import org.australis.core.AustralisException;
 import org.australis.cluster.catalog.Catalog;
-import org.australis.cluster.metadata.PartitionId;
-import org.australis.cluster.placement.RegionTopology;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import java.util.concurrent.CompletableFuture;
 import org.australis.protocol.Endpoint;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.australis.cluster.ingest.replication.Member;
 import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.ingest.replication.PeerAcceptor;
+import org.australis.cluster.ingest.replication.Probes;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.protocol.rpc.Rpc;
+import org.australis.core.io.Scheduler;
+import org.australis.protocol.session.Service;
+import org.australis.cluster.ingest.admission.SourceAcceptor;
+import org.australis.cluster.ingest.admission.SourceGateway;
+import java.nio.charset.StandardCharsets;
+import org.australis.cluster.ingest.streams.StreamMethods;
+import org.australis.core.schema.TableDefinition;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.time.Timestamps;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
 
-/** The ingest members of one node. */
+/** The ingest members of one node. It opens and deletes copies as the replica sets change, and routes requests to them. */
 public final class IngestService implements LocalPartitions {
-    public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology) {}
+    private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
+    private static final long DEFAULT_MAX_CHUNK_BYTES = 32 << 20;
+    private static final long POLL_PERIOD_NANOS = 100 * Timestamps.MILLISECOND;
 
-    public void start() {}
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final RegionTopology topology;
+    private final long maxChunkBytes;
+    private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
+    /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
+    private final Map<PartitionId, PartitionEntry> entries = new HashMap<>();
+
+    private final Router router = new Router();
+    private Scheduler.@Nullable Timer pollTimer;
+
+    public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
+        this(endpoint, catalog, topology, DEFAULT_MAX_CHUNK_BYTES);
+    }
+
+    /** {@code maxChunkBytes} is the size of a log file, which is the unit of trimming and of copying history. */
+    public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology, long maxChunkBytes) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.topology = topology;
+        this.maxChunkBytes = maxChunkBytes;
+    }
+
+    public void start() {
+        endpoint.messenger().listen(Service.INGEST_REPLICATION, _ -> new PeerAcceptor(router));
+        endpoint.messenger().listen(Service.SOURCE, _ -> new SourceAcceptor(router));
+        Rpc rpc = endpoint.rpc();
+        rpc.register(Probes.PROBE, this::handleProbe);
+        rpc.register(StreamMethods.DESCRIBE, request -> getPartition(request.id()).getCoordinator().describe(request));
+        rpc.register(StreamMethods.FENCE, request -> getPartition(request.id()).getCoordinator().commitFence(request));
+        rpc.register(StreamMethods.CREATE, request -> getPartition(request.id()).getCoordinator().createStreams(request));
+        rpc.register(StreamMethods.CHANGE_STATE, request -> getPartition(request.id()).getCoordinator().changeState(request));
+        rpc.register(StreamMethods.FORCE_TRUST, id -> {
+            getPartition(id).getMember().forceTrust();
+            return CompletableFuture.completedFuture(true);
+        });
+        catalog.addListener(this::learnEntries);
+        learnEntries(catalog.getSnapshot());
+    }
 
     @Override
     public @Nullable PartitionView findPartition(PartitionId id) {
-        return null;
+        HostedPartition partition = partitions.get(id);
+        return partition == null ? null : partition.findView();
+    }
+
+    /** Returns this node's part in a partition, or null if it holds no copy. */
+    public @Nullable Member findMember(PartitionId id) {
+        HostedPartition partition = partitions.get(id);
+        return partition == null ? null : partition.getMember();
+    }
+
+    private void learnEntries(CatalogSnapshot snapshot) {
+        snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
+    }
+
+    private PartitionEntry learnEntry(PartitionEntry entry) {
+        PartitionId id = entry.id();
+        PartitionEntry known = entries.get(id);
+        TableEntry table = catalog.getSnapshot().find(TableEntry.KIND, id.table());
+        if (table != null && (known == null || entry.supersedes(known))) {
+            entries.put(id, entry);
+            boolean isNeeded = entry.members().contains(endpoint.name())
+                    || !endpoint.storage().list(getDirectory(id)).isEmpty();
+            if (isNeeded && !partitions.containsKey(id)) {
+                openPartition(table.definition(), entry);
+            }
+        }
+        Member member = findMember(id);
+        if (member == null) {
+            return entries.getOrDefault(id, entry);
+        }
+        member.learnEntry(entry);
+        return member.getEntry();
+    }
+
+    private void openPartition(TableDefinition table, PartitionEntry entry) {
+        try {
+            partitions.put(
+                    entry.id(),
+                    new HostedPartition(endpoint, catalog, topology, table, entry, getDirectory(entry.id()), maxChunkBytes));
+        } catch (UncheckedIOException | AustralisException exception) {
+            LOG.error("Cannot open ingest partition {}", entry.id(), exception);
+            return;
+        }
+        if (pollTimer == null) {
+            pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::pollPartitions);
+        }
+    }
+
+    private void pollPartitions() {
+        for (HostedPartition partition : List.copyOf(partitions.values())) {
+            PartitionEntry entry = partition.getMember().getEntry();
+            if (entry.listHolders().contains(endpoint.name())) {
+                partition.poll();
+            } else {
+                LOG.info("Deleting the copy of {}: the members {} have its history", entry.id(), entry.members());
+                entries.put(entry.id(), entry);
+                partitions.remove(entry.id());
+                partition.close();
+                endpoint.storage().delete(getDirectory(entry.id()));
+            }
+        }
+    }
+
+    private CompletableFuture<Probes.Status> handleProbe(Probes.Request request) {
+        PartitionEntry latest = request.entry() == null ? null : learnEntry(request.entry());
+        Member member = findMember(request.id());
+        if (member != null) {
+            return member.handleProbe(request.promise());
+        }
+        if (latest != null
+                && (!entries.containsKey(request.id()) || !endpoint.storage().list(getDirectory(request.id())).isEmpty())) {
+            // This node cannot become a member yet. Its disk may hold the most complete log, so it must not appear empty.
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has not opened " + request.id());
+        }
+        return CompletableFuture.completedFuture(Probes.Status.createWithoutCopy(latest));
+    }
+
+    private HostedPartition getPartition(PartitionId id) {
+        HostedPartition partition = partitions.get(id);
+        if (partition == null) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has no copy of " + id);
+        }
+        return partition;
+    }
+
+    private static String getDirectory(PartitionId id) {
+        return "ingest/" + URLEncoder.encode(id.table(), StandardCharsets.UTF_8) + "@"
+                + URLEncoder.encode(id.region(), StandardCharsets.UTF_8);
+    }
+
+    private final class Router implements PeerAcceptor.Directory, SourceAcceptor.Directory {
+        @Override
+        public PartitionEntry learnEntry(PartitionEntry entry) {
+            return IngestService.this.learnEntry(entry);
+        }
+
+        @Override
+        public @Nullable Member findMember(PartitionId id) {
+            return IngestService.this.findMember(id);
+        }
+
+        @Override
+        public @Nullable SourceGateway findGateway(PartitionId id) {
+            HostedPartition partition = partitions.get(id);
+            return partition == null ? null : partition.getGateway();
+        }
+
+        @Override
+        public @Nullable PartitionEntry findEntry(PartitionId id) {
+            return entries.get(id);
+        }
     }
 }

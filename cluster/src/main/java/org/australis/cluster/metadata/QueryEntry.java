@@ -27,6 +27,11 @@ public record QueryEntry(
         List<StageAssignment> stages) {
     public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
 
+    public QueryEntry withScans(List<ScanAssignment> nextScans) {
+        return new QueryEntry(
+                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, nextScans, stages);
+    }
+
     public QueryEntry markDropped() {
         return new QueryEntry(
                 id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages);

@@ -1,5 +1,6 @@
 package org.australis.protocol.admin;
 
+import org.australis.core.time.Span;
 import java.util.List;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
@@ -19,7 +20,7 @@ public record ClusterStatus(
     public record NodeStatus(
             String name, String region, String url, boolean reachable, boolean ready, long heapUsedBytes) {}
 
-    /** A stream. {@code state} is active, paused, closed or unknown. */
+    /** A stream. {@code state} is active, paused, closed or unknown. A pause or close abandons its holes. */
     public record StreamStatus(
             String table,
             String name,
@@ -27,7 +28,8 @@ public record ClusterStatus(
             String region,
             String state,
             long committedFrontier,
-            long liveFrontier) {}
+            long liveFrontier,
+            List<Span> abandonedSpans) {}
 
     /** A query. The state, frontiers and missing input are those of its most advanced output replica. */
     public record QueryStatus(

@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.admission;
 
+import java.util.function.IntToLongFunction;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;

@@ -8,7 +8,7 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.australis.protocol.source.SourceMessage;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.wire.WireReader;
 /** Handles a session that a source has opened, and routes it to the gateway of its partition. */
 public final class SourceAcceptor implements SessionHandler {

@@ -20,7 +20,7 @@ import org.australis.protocol.session.Session;
 import java.util.Set;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.cluster.ingest.log.StreamSets;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import java.io.UncheckedIOException;
 /** Serves the sources of one partition. It keeps no state per unacknowledged segment. */
 public final class SourceGateway {

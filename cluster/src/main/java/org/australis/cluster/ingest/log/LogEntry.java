@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.australis.core.batch.RowHash;
 import org.australis.cluster.metadata.TableEntry;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;

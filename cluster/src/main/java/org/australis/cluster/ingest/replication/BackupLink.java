@@ -5,7 +5,7 @@ import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.jspecify.annotations.Nullable;
 import org.australis.cluster.ingest.PartitionView;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.protocol.session.TrafficClass;
 import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.time.Timestamps;
 /** Decides whether a copy that has no primary takes over. Within an epoch this needs no catalog. */
 final class Election {

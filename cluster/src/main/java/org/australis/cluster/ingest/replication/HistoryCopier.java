@@ -1,6 +1,6 @@
 package org.australis.cluster.ingest.replication;
 
-import org.australis.engine.join.Chunk;
+import org.australis.cluster.ingest.log.Chunk;
 import java.util.Comparator;
 import org.australis.protocol.Endpoint;
 import org.australis.cluster.ingest.log.EntryLog;

@@ -15,7 +15,7 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.protocol.session.Session;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.time.Timestamps;
 /** One node's part in the replication of a partition. It is the primary, a backup, or waiting for either role. */
 public final class Member {
@@ -278,6 +278,9 @@ public final class Member {
             }
             term = replica.createTermAfter(Term.NONE);
             promiseTerm(term);
+        }
+        if (!term.equals(replica.getPromisedTerm()) || term.epoch() != getEntry().epoch()) {
+            return;
         }
         Term newTerm = term;
         ownTerm = newTerm;

@@ -7,7 +7,7 @@ import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.ingest.log.StreamSets;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 /** A message between two holders of a partition. */

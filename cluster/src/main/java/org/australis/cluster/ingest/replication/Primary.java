@@ -12,7 +12,7 @@ import org.australis.cluster.ingest.log.LogEntry;
 import org.jspecify.annotations.Nullable;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.ingest.PartitionView;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 /** The role that orders entries, for one term. */
 public final class Primary {
     private record CommitWaiter(long index, CompletableFuture<Boolean> future) {}

@@ -10,7 +10,7 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.protocol.rpc.Rpc;
 import org.australis.protocol.rpc.RpcMethod;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.time.Timestamps;
 import java.util.TreeMap;
 /** Asks nodes for the state of their copies of a partition. */
@@ -33,14 +33,12 @@ public final class Probes {
     /**
      * A response.
      *
-     * @param ready whether the node knows the table, so that it can become a member
      * @param trusted whether the node's log is known to hold every entry for which it has counted
      * @param eligible false while the node has lost committed entries and has not heard from the catalog since
      * @param hasPrimary whether the node is the primary or hears from one
      * @param hasDemand whether sources or an operator are waiting at the node
      */
     public record Status(
-            boolean ready,
             @Nullable PartitionEntry entry,
             LogPosition lastPosition,
             Term promisedTerm,
@@ -48,8 +46,8 @@ public final class Probes {
             boolean eligible,
             boolean hasPrimary,
             boolean hasDemand) {
-        public static Status createWithoutCopy(boolean ready, @Nullable PartitionEntry entry) {
-            return new Status(ready, entry, LogPosition.NONE, Term.NONE, false, false, false, false);
+        public static Status createWithoutCopy(@Nullable PartitionEntry entry) {
+            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false);
         }
     }
 

@@ -16,7 +16,7 @@ import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.protocol.session.Session;
 import org.australis.core.storage.SnapshotFile;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.time.Timestamps;
 import org.australis.cluster.catalog.Transaction;
 /** The state that the roles of one copy share, and the durable part of it. */
@@ -146,7 +146,6 @@ final class Replica {
 
     Probes.Status createStatus(boolean hasPrimary) {
         return new Probes.Status(
-                true,
                 getEntry(),
                 store.getLogged().getLastPosition(),
                 getPromisedTerm(),

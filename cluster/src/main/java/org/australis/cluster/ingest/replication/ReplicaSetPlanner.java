@@ -1,5 +1,8 @@
 package org.australis.cluster.ingest.replication;
 
+import org.australis.core.AustralisException;
+import org.australis.cluster.metadata.PartitionId;
+import java.util.Set;
 import java.util.ArrayList;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.core.config.ClusterConfig;
@@ -27,8 +30,21 @@ public final class ReplicaSetPlanner {
         snapshot.list(PartitionEntry.KIND).forEach(entry -> addLoad(entry.members()));
     }
 
+    /** Chooses the first set of a partition among {@code availableNodes}, or throws UNAVAILABLE. */
+    public PartitionEntry planFirstEntry(PartitionId id, Set<String> availableNodes) {
+        List<String> nodes = listCandidates(id.region(), false).stream().filter(availableNodes::contains).toList();
+        List<String> members = selectMembers(id.region(), nodes);
+        if (members == null || !getRegion(members.getFirst()).equals(id.region())) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "too few nodes answer for an ingest partition in region " + id.region() + ": " + nodes);
+        }
+        addLoad(members);
+        return new PartitionEntry(id, 1, members);
+    }
+
     /** Makes later choices avoid these nodes. A primary does more work than a backup. */
-    public void addLoad(List<String> members) {
+    private void addLoad(List<String> members) {
         members.forEach(member -> loads.merge(member, 2, Integer::sum));
         loads.merge(members.getFirst(), 1, Integer::sum);
     }
@@ -51,7 +67,7 @@ public final class ReplicaSetPlanner {
      *
      * @param nodes the available nodes in order of preference. The first one is always chosen.
      */
-    public @Nullable List<String> selectMembers(String homeRegion, List<String> nodes) {
+    @Nullable List<String> selectMembers(String homeRegion, List<String> nodes) {
         List<String> members = new ArrayList<>(
                 nodes.stream().filter(node -> getRegion(node).equals(homeRegion)).limit(HOME_MEMBER_COUNT).toList());
         int minRegionCount = Math.min(2, topology.listRegions().size());

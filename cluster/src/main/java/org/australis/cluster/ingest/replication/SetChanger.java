@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.australis.cluster.metadata.PartitionEntry;
 import java.util.Set;
-import org.australis.engine.expression.Term;
+import org.australis.protocol.source.Term;
 import org.australis.core.time.Timestamps;
 import org.australis.cluster.catalog.Transaction;
 /** Makes this copy's catalog calls, one at a time: set changes, their completion, and confirmation of the epoch. */
@@ -68,7 +68,7 @@ final class SetChanger {
         runExclusively(replica.probeNodes(nodes, Term.NONE), statuses -> {
             if (entry.equals(replica.getEntry())) {
                 List<String> available = nodes.stream()
-                        .filter(node -> (statuses.containsKey(node) && statuses.get(node).ready())
+                        .filter(node -> statuses.containsKey(node)
                                 || (replica.isMember() && entry.members().contains(node) && !isSilent(node)))
                         .toList();
                 submitChange(planner, available);

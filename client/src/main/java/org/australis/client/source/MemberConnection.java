@@ -1,0 +1,157 @@
+package org.australis.client.source;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.australis.protocol.Endpoint;
+import java.util.List;
+import org.australis.protocol.source.MemberMessage;
+import org.jspecify.annotations.Nullable;
+import org.australis.protocol.session.Service;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.session.SessionHandler;
+import org.australis.protocol.source.SourceMessage;
+import org.australis.protocol.source.Term;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.session.TrafficClass;
+import org.australis.core.wire.WireReader;
+/** A source's two sessions with one member: LIVE for fresh segments and announcements, and BULK for backlog. */
+final class MemberConnection {
+    /** A member sends a frame at least every 100 ms. */
+    private static final long MAX_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
+
+    private static final long MAX_RECEIPT_DELAY_NANOS = 150 * Timestamps.MILLISECOND;
+    private static final long HEARTBEAT_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
+
+    /** Receives the events of both sessions. */
+    interface Listener {
+        void onMessage(MemberConnection member, MemberMessage message);
+
+        void onWritable();
+
+        /** A session has closed, so segments without a receipt may be lost. */
+        void onInterruption(MemberConnection member);
+    }
+
+    private final Endpoint endpoint;
+    private final String name;
+    private final String table;
+    private final String region;
+    private final Listener listener;
+    private final Session liveSession;
+    /** When each live segment without a receipt was sent. */
+    private final Deque<Long> sendTimes = new ArrayDeque<>();
+
+    private @Nullable Session bulkSession;
+    private Term primaryTerm = Term.NONE;
+    private int declaredStreamCount;
+    private long nextHeartbeatNanos;
+    private long lastHedgedId;
+
+    MemberConnection(Endpoint endpoint, String name, String table, String region, Listener listener) {
+        this.endpoint = endpoint;
+        this.name = name;
+        this.table = table;
+        this.region = region;
+        this.listener = listener;
+        liveSession = endpoint.messenger().connect(name, Service.SOURCE, TrafficClass.LIVE, new Handler(true));
+    }
+
+    /** Returns the term in which the member is the primary, or {@link Term#NONE}. */
+    Term getPrimaryTerm() {
+        return primaryTerm;
+    }
+
+    /** Returns whether the member is neither silent nor late with a receipt. */
+    boolean isResponsive() {
+        return liveSession.getSilenceNanos() < MAX_SILENCE_NANOS
+                && (sendTimes.isEmpty()
+                        || endpoint.monotonicNanos() - sendTimes.getFirst()
+                                < MAX_RECEIPT_DELAY_NANOS + liveSession.getRoundTripNanos());
+    }
+
+    /** Sends a segment with its origin, or returns false for lack of credit. */
+    boolean trySendLive(PendingSegment segment) {
+        if (!liveSession.isWritable()) {
+            return false;
+        }
+        liveSession.send(segment.createMessage(true)::write);
+        sendTimes.add(endpoint.monotonicNanos());
+        return true;
+    }
+
+    /** Sends a segment as backlog, or returns false for lack of credit. */
+    boolean trySendBacklog(PendingSegment segment) {
+        if (bulkSession == null) {
+            bulkSession = endpoint.messenger().connect(name, Service.SOURCE, TrafficClass.BULK, new Handler(false));
+        }
+        if (!bulkSession.isWritable()) {
+            return false;
+        }
+        bulkSession.send(segment.createMessage(false)::write);
+        return true;
+    }
+
+    /** Sends a live segment to this member as a second copy, unless it or a later one has been sent so. */
+    void hedgeSegment(PendingSegment segment) {
+        if (segment.id > lastHedgedId && trySendLive(segment)) {
+            lastHedgedId = segment.id;
+        }
+    }
+
+    /** Sends a heartbeat if one is due. {@code streams} only ever grows. */
+    void sendHeartbeat(List<String> streams) {
+        if (liveSession.isOpen() && endpoint.monotonicNanos() >= nextHeartbeatNanos) {
+            nextHeartbeatNanos = endpoint.monotonicNanos() + HEARTBEAT_PERIOD_NANOS;
+            liveSession.send(new SourceMessage.Heartbeat(streams.subList(declaredStreamCount, streams.size()))::write);
+            declaredStreamCount = streams.size();
+        }
+    }
+
+    void close() {
+        liveSession.close();
+        if (bulkSession != null) {
+            bulkSession.close();
+        }
+    }
+
+    private final class Handler implements SessionHandler {
+        private final boolean live;
+
+        Handler(boolean live) {
+            this.live = live;
+        }
+
+        @Override
+        public void onOpen(Session session) {
+            session.send(new SourceMessage.Hello(table, region, live)::write);
+            listener.onWritable();
+        }
+
+        @Override
+        public void onMessage(Session session, WireReader reader) {
+            MemberMessage message = MemberMessage.read(reader);
+            if (live && message instanceof MemberMessage.Status status) {
+                primaryTerm = status.primaryTerm();
+            } else if (live && message instanceof MemberMessage.Receipt) {
+                sendTimes.pollFirst();
+            }
+            listener.onMessage(MemberConnection.this, message);
+        }
+
+        @Override
+        public void onWritable(Session session) {
+            listener.onWritable();
+        }
+
+        @Override
+        public void onClose(Session session) {
+            if (live) {
+                primaryTerm = Term.NONE;
+                sendTimes.clear();
+                declaredStreamCount = 0;
+                lastHedgedId = 0;
+            }
+            listener.onInterruption(MemberConnection.this);
+        }
+    }
+}

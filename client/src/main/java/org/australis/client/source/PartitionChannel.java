@@ -1,0 +1,218 @@
+package org.australis.client.source;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import org.australis.protocol.Endpoint;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.protocol.source.MemberMessage;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.Set;
+import org.australis.protocol.source.Term;
+import org.australis.core.time.Timestamps;
+import java.util.TreeMap;
+/**
+ * Sends the segments of one region. Each goes to the primary, live ones first. While there is no responsive primary,
+ * live segments also go to a second member, which makes them readable everywhere.
+ */
+final class PartitionChannel implements MemberConnection.Listener {
+    private static final long RESEND_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+    /** A larger segment is bulk input. Its receipt is late because of its size, so a second copy would not help. */
+    private static final int MAX_HEDGED_BYTES = 1 << 20;
+
+    private final Endpoint endpoint;
+    private final String table;
+    private final String region;
+    private final Map<String, MemberConnection> members = new LinkedHashMap<>();
+    private final Set<String> streamSet = new HashSet<>();
+    private final List<String> streams = new ArrayList<>();
+    private final CommitTracker commitTracker = new CommitTracker(this::enqueue);
+    /** The unfinished segments that are still live, whether or not they have been sent. */
+    private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
+    /** The segments that the primary has yet to get. */
+    private final NavigableMap<Long, PendingSegment> unsentSegments = new TreeMap<>();
+    /** The segments that have been sent to the primary and have no receipt. */
+    private final Map<Long, PendingSegment> sentSegments = new HashMap<>();
+    /** The segments that the primary could not take yet. */
+    private final List<PendingSegment> deferredSegments = new ArrayList<>();
+
+    private @Nullable MemberConnection primary;
+    private Term primaryTerm = Term.NONE;
+    private long epoch;
+    private long resendNanos;
+    private boolean closed;
+
+    PartitionChannel(Endpoint endpoint, String table, String region, List<String> memberNames) {
+        this.endpoint = endpoint;
+        this.table = table;
+        this.region = region;
+        addMembers(memberNames);
+    }
+
+    boolean hasResponsivePrimary() {
+        return primary != null && primary.isResponsive();
+    }
+
+    /** Connects to more nodes. Those that are not members say who is. */
+    void addMembers(List<String> names) {
+        for (String name : names) {
+            members.computeIfAbsent(name, _ -> new MemberConnection(endpoint, name, table, region, this));
+        }
+    }
+
+    void addSegment(PendingSegment segment) {
+        segment.streams.stream().filter(streamSet::add).forEach(streams::add);
+        liveSegments.put(segment.id, segment);
+        enqueue(segment);
+        sendSegments();
+    }
+
+    /** Forgets a segment that is complete or cancelled. */
+    void removeSegment(PendingSegment segment) {
+        liveSegments.remove(segment.id);
+        unsentSegments.remove(segment.id);
+        sentSegments.remove(segment.id);
+    }
+
+    /** Runs the timeouts. Call it about every 50 ms. */
+    void poll() {
+        if (endpoint.monotonicNanos() >= resendNanos) {
+            deferredSegments.forEach(this::enqueue);
+            deferredSegments.clear();
+        }
+        sendSegments();
+        MemberConnection target = hasResponsivePrimary() ? primary : findHedgeTarget();
+        if (target != null) {
+            target.sendHeartbeat(streams);
+        }
+    }
+
+    void close() {
+        closed = true;
+        members.values().forEach(MemberConnection::close);
+    }
+
+    @Override
+    public void onMessage(MemberConnection member, MemberMessage message) {
+        switch (message) {
+            case MemberMessage.Status status -> handleStatus(status);
+            case MemberMessage.Commit commit -> commitTracker.handleAnnouncement(commit.committed());
+            case MemberMessage.Receipt receipt -> handleReceipt(member, receipt);
+        }
+        if (!unsentSegments.isEmpty()) {
+            sendSegments();
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        sendSegments();
+    }
+
+    @Override
+    public void onInterruption(MemberConnection member) {
+        if (member.equals(primary)) {
+            requeueSentSegments();
+        }
+        selectPrimary();
+        sendSegments();
+    }
+
+    private void handleStatus(MemberMessage.Status status) {
+        if (status.epoch() >= epoch && !closed) {
+            epoch = status.epoch();
+            Map<String, MemberConnection> previousMembers = new LinkedHashMap<>(members);
+            members.clear();
+            for (String name : status.members()) {
+                if (previousMembers.containsKey(name)) {
+                    members.put(name, previousMembers.remove(name));
+                }
+            }
+            previousMembers.values().forEach(MemberConnection::close);
+            addMembers(status.members());
+        }
+        selectPrimary();
+    }
+
+    private void handleReceipt(MemberConnection member, MemberMessage.Receipt receipt) {
+        PendingSegment segment = member.equals(primary) ? sentSegments.remove(receipt.segmentId()) : null;
+        if (segment == null) {
+            return;
+        }
+        if (receipt.position() != null) {
+            commitTracker.addSegment(segment, receipt.position(), receipt.refusal());
+        } else if (receipt.refusal() != null) {
+            segment.complete(receipt.refusal());
+        } else {
+            resendNanos = deferredSegments.isEmpty() ? endpoint.monotonicNanos() + RESEND_DELAY_NANOS : resendNanos;
+            deferredSegments.add(segment);
+        }
+    }
+
+    private void selectPrimary() {
+        MemberConnection candidate = members.values().stream()
+                .filter(member -> !member.getPrimaryTerm().equals(Term.NONE))
+                .max(Comparator.comparing(MemberConnection::getPrimaryTerm))
+                .orElse(null);
+        Term term = candidate == null ? Term.NONE : candidate.getPrimaryTerm();
+        if (!term.equals(primaryTerm)) {
+            primary = candidate;
+            primaryTerm = term;
+            requeueSentSegments();
+            // The new primary may lack the last segments that the old one logged, and scans need them now.
+            liveSegments.values().forEach(this::enqueue);
+        }
+    }
+
+    private void requeueSentSegments() {
+        sentSegments.values().forEach(this::enqueue);
+        sentSegments.clear();
+    }
+
+    private void enqueue(PendingSegment segment) {
+        if (!segment.future.isDone()) {
+            unsentSegments.put(segment.id, segment);
+        }
+    }
+
+    private void sendSegments() {
+        long now = endpoint.monotonicNanos();
+        while (!liveSegments.isEmpty() && !liveSegments.firstEntry().getValue().isLive(now)) {
+            liveSegments.pollFirstEntry();
+        }
+        MemberConnection target = primary;
+        if (target != null) {
+            long firstLiveId = liveSegments.isEmpty() ? Long.MAX_VALUE : liveSegments.firstKey();
+            sendToPrimary(unsentSegments.tailMap(firstLiveId, true), target::trySendLive);
+            sendToPrimary(unsentSegments.headMap(firstLiveId, false), target::trySendBacklog);
+        }
+        MemberConnection hedgeTarget = hasResponsivePrimary() ? null : findHedgeTarget();
+        if (hedgeTarget != null) {
+            // A receipt does not show that the primary has passed the segment on, so those with one are hedged too.
+            for (PendingSegment segment : liveSegments.values()) {
+                if (segment.getByteCount() <= MAX_HEDGED_BYTES) {
+                    hedgeTarget.hedgeSegment(segment);
+                }
+            }
+        }
+    }
+
+    private void sendToPrimary(NavigableMap<Long, PendingSegment> segments, Predicate<PendingSegment> sender) {
+        while (!segments.isEmpty() && sender.test(segments.firstEntry().getValue())) {
+            PendingSegment segment = segments.pollFirstEntry().getValue();
+            sentSegments.put(segment.id, segment);
+        }
+    }
+
+    private @Nullable MemberConnection findHedgeTarget() {
+        return members.values().stream()
+                .filter(member -> !member.equals(primary) && member.isResponsive())
+                .findFirst()
+                .orElse(null);
+    }
+}

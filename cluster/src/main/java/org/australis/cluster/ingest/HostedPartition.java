@@ -1,0 +1,133 @@
+package org.australis.cluster.ingest;
+
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.ingest.streams.CatalogReconciler;
+import org.australis.core.value.Durations;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.protocol.Endpoint;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.australis.cluster.ingest.replication.Member;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.streams.PauseFiller;
+import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.cluster.ingest.admission.Sequencer;
+import org.australis.cluster.ingest.admission.SourceGateway;
+import org.australis.cluster.ingest.streams.StreamCoordinator;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import java.io.UncheckedIOException;
+/** Assembles one node's copy of a partition, and runs its periodic work. */
+final class HostedPartition implements Member.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
+    private static final long MAINTENANCE_PERIOD_NANOS = 2 * Timestamps.SECOND;
+    private static final String DEFAULT_RETENTION = "7d";
+
+    private final Endpoint endpoint;
+    private final long retentionNanos;
+    private final PartitionStore store;
+    private final Member member;
+    private final Sequencer sequencer;
+    private final SourceGateway gateway;
+    private final StreamCoordinator coordinator;
+    private final CatalogReconciler reconciler;
+    private final PauseFiller pauseFiller;
+    private long nextMaintenanceNanos;
+
+    HostedPartition(
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            TableDefinition table,
+            PartitionEntry entry,
+            String directory,
+            long maxChunkBytes) {
+        this.endpoint = endpoint;
+        String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
+        retentionNanos = retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
+        store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
+        member = new Member(endpoint, catalog, topology, store, directory, entry, this);
+        sequencer = new Sequencer(member);
+        gateway = new SourceGateway(member, sequencer);
+        coordinator = new StreamCoordinator(member);
+        reconciler = new CatalogReconciler(endpoint, catalog, member);
+        pauseFiller = new PauseFiller(endpoint, catalog, member);
+    }
+
+    Member getMember() {
+        return member;
+    }
+
+    SourceGateway getGateway() {
+        return gateway;
+    }
+
+    StreamCoordinator getCoordinator() {
+        return coordinator;
+    }
+
+    /** Returns null until the copy has streams, so that a consumer turns to another member. */
+    @Nullable
+    PartitionView findView() {
+        return member.isMember() && !store.getView().getStreams().isEmpty() ? store.getView() : null;
+    }
+
+    void poll() {
+        try {
+            if (endpoint.monotonicNanos() >= nextMaintenanceNanos) {
+                nextMaintenanceNanos = endpoint.monotonicNanos() + MAINTENANCE_PERIOD_NANOS;
+                runMaintenance();
+            }
+            member.poll();
+            Primary primary = member.getPrimary();
+            if (primary != null) {
+                reconciler.poll(primary);
+                pauseFiller.poll(primary);
+            }
+        } catch (UncheckedIOException exception) {
+            LOG.warn("Cannot write to ingest partition {}: {}", member.getEntry().id(), exception.getMessage());
+        }
+    }
+
+    void close() {
+        member.close();
+        gateway.close();
+    }
+
+    @Override
+    public void onCommit() {
+        gateway.announceCommit(false);
+    }
+
+    @Override
+    public void onRoleChange() {
+        gateway.announceStatus();
+    }
+
+    @Override
+    public void onOffer(EncodedEntry entry, long originNanos) {
+        Primary primary = member.getPrimary();
+        if (primary != null
+                && entry.entry() instanceof LogEntry.Segment segment
+                && segment.streams().length() <= store.getCommitted().getStreams().size()
+                && !store.getLogged().findGaps(segment.streams(), segment.from(), segment.to()).isEmpty()) {
+            // The source learns of a refusal when it sends the segment to the primary itself.
+            sequencer.admit(primary, SegmentRows.decode(entry), originNanos);
+        }
+    }
+
+    private void runMaintenance() {
+        gateway.announceCommit(true);
+        long retentionStart = Math.min(
+                store.getView().getConsumerFloor(),
+                Timestamps.subtract(store.getCommitted().computeCompleteTime(), retentionNanos));
+        member.setRetentionStart(retentionStart);
+        store.checkpointAndTrim(retentionStart);
+        sequencer.setUsableBytes(endpoint.storage().getUsableBytes());
+    }
+}

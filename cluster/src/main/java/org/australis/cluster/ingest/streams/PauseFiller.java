@@ -1,0 +1,107 @@
+package org.australis.cluster.ingest.streams;
+
+import java.util.stream.LongStream;
+import java.util.BitSet;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.australis.cluster.ingest.replication.Member;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.ingest.state.PartitionState;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.replication.Primary;
+import java.util.Set;
+import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.cluster.ingest.StreamState;
+import org.australis.core.time.Timestamps;
+/**
+ * On the primary, logs empty segments for paused streams, so that queries do not wait for them. A paused stream follows
+ * the median of the active ones: a few that are down do not hold it back, and a few with a fast clock do not make it
+ * refuse rows after it is resumed.
+ */
+public final class PauseFiller {
+    private static final Logger LOG = LoggerFactory.getLogger(PauseFiller.class);
+    private static final long REMOTE_TIMEOUT_NANOS = Timestamps.SECOND;
+
+    private final Catalog catalog;
+    private final Member member;
+    private final PartitionCaller caller;
+    private final Map<PartitionId, Long> remoteFrontiers = new HashMap<>();
+    private final Set<PartitionId> pendingPartitions = new HashSet<>();
+
+    public PauseFiller(Endpoint endpoint, Catalog catalog, Member member) {
+        this.catalog = catalog;
+        this.member = member;
+        caller = new PartitionCaller(endpoint, catalog);
+    }
+
+    /** Returns the median boundary of the active streams that have one, or the latest time if no stream is active. */
+    static long findActiveFrontier(PartitionState state) {
+        BitSet activeStreams = state.findStreams(StreamState.ACTIVE);
+        return activeStreams.isEmpty()
+                ? state.getLatestTime()
+                : findMedian(activeStreams.stream()
+                        .mapToLong(index -> Math.min(state.getLatestTime(), state.getStream(index).getCoverage().getLastBoundary())));
+    }
+
+    static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time) {
+        for (StreamSpan gap : logged.findGaps(streams, Timestamps.BEGINNING, time)) {
+            primary.append(LogEntry.Segment.createEmpty(gap.streams(), gap.from(), gap.to(), false));
+        }
+    }
+
+    public void poll(Primary primary) {
+        PartitionState logged = member.getStore().getLogged();
+        BitSet pausedStreams = logged.findStreams(StreamState.PAUSED);
+        if (pausedStreams.isEmpty()) {
+            remoteFrontiers.clear();
+            return;
+        }
+        long time = findActiveFrontier(logged);
+        if (!hasResponsiveSource()) {
+            requestRemoteFrontiers();
+            time = Math.max(time, findMedian(remoteFrontiers.values().stream().mapToLong(Long::longValue)));
+        }
+        fillStreams(primary, logged, pausedStreams, time);
+    }
+
+    private boolean hasResponsiveSource() {
+        List<? extends PartitionView.StreamView> views = member.getStore().getView().getStreams();
+        return member.getStore().getCommitted().findStreams(StreamState.ACTIVE).stream()
+                .anyMatch(index -> views.get(index).isSourceResponsive());
+    }
+
+    private void requestRemoteFrontiers() {
+        PartitionId ownId = member.getEntry().id();
+        for (PartitionEntry entry : PartitionCaller.listPartitions(catalog.getSnapshot(), ownId.table())) {
+            PartitionId id = entry.id();
+            if (!id.equals(ownId) && pendingPartitions.add(id)) {
+                Futures.addCallbacks(
+                        caller.call(id, StreamMethods.DESCRIBE, new StreamMethods.DescribeRequest(id, false), REMOTE_TIMEOUT_NANOS),
+                        description -> {
+                            pendingPartitions.remove(id);
+                            remoteFrontiers.put(id, description.activeFrontier());
+                        },
+                        error -> {
+                            pendingPartitions.remove(id);
+                            remoteFrontiers.remove(id);
+                            LOG.debug("Cannot read the frontier of {}: {}", id, error.getMessage());
+                        });
+            }
+        }
+    }
+
+    /** Returns the upper median of the finite times, or BEGINNING. */
+    private static long findMedian(LongStream times) {
+        long[] sorted = times.filter(time -> time != Timestamps.BEGINNING).sorted().toArray();
+        return sorted.length == 0 ? Timestamps.BEGINNING : sorted[sorted.length / 2];
+    }
+}

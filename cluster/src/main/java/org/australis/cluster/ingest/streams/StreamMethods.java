@@ -1,0 +1,60 @@
+package org.australis.cluster.ingest.streams;
+
+import org.australis.protocol.admin.ClusterStatus;
+import java.util.List;
+import org.australis.cluster.ingest.NewStream;
+import org.jspecify.annotations.Nullable;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.protocol.rpc.RpcMethod;
+import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.metadata.TableEntry;
+/** The calls to the members of a partition. All are idempotent, and fail with UNAVAILABLE on the wrong member. */
+public final class StreamMethods {
+    /** Any member answers. */
+    public static final RpcMethod<DescribeRequest, Description> DESCRIBE =
+            new RpcMethod<>("ingest_describe", DescribeRequest.class, Description.class);
+
+    public static final RpcMethod<FenceRequest, FenceResult> FENCE =
+            new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
+    public static final RpcMethod<CreateRequest, CreateResult> CREATE =
+            new RpcMethod<>("ingest_create", CreateRequest.class, CreateResult.class);
+    public static final RpcMethod<StateRequest, Boolean> CHANGE_STATE =
+            new RpcMethod<>("ingest_change_state", StateRequest.class, Boolean.class);
+    /** Any holder answers. */
+    public static final RpcMethod<PartitionId, Boolean> FORCE_TRUST =
+            new RpcMethod<>("ingest_force_trust", PartitionId.class, Boolean.class);
+
+    private StreamMethods() {}
+
+    /** The request of {@link #DESCRIBE}. */
+    public record DescribeRequest(PartitionId id, boolean includeStreams) {}
+
+    /**
+     * One member's view of a partition.
+     *
+     * @param activeFrontier how far paused streams of other partitions may be filled
+     * @param trimmedFrom the time below which the partition has trimmed rows, as far as this member knows
+     */
+    public record Description(
+            long latestTime, long activeFrontier, long trimmedFrom, List<ClusterStatus.StreamStatus> streams) {}
+
+    /** Commits a fence. */
+    public record FenceRequest(PartitionId id, long membershipVersion) {}
+
+    /** A committed fence, with the streams of the log and the names of those that were closed at the fence. */
+    public record FenceResult(long time, List<TableEntry.Stream> streams, List<String> closedStreams) {}
+
+    /**
+     * Creates streams without a fence.
+     *
+     * @param siblings streams that every scan which reads a new stream also reads. One of them must be unclosed.
+     */
+    public record CreateRequest(
+            PartitionId id, long membershipVersion, List<NewStream> streams, List<String> siblings) {}
+
+    /** The committed streams, or none if a fence is needed. */
+    public record CreateResult(List<TableEntry.Stream> streams) {}
+
+    /** Changes the state of streams. With no state, it only waits until their creation is committed. */
+    public record StateRequest(PartitionId id, List<String> streams, @Nullable StreamState state) {}
+}

@@ -1,0 +1,72 @@
+package org.australis.cluster.ingest.streams;
+
+import java.util.ArrayList;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import java.util.List;
+import org.australis.cluster.ingest.NewStream;
+import java.util.function.Predicate;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.engine.plan.QueryPlan;
+import java.util.Set;
+import org.australis.engine.StreamMatcher;
+import org.australis.core.schema.TableDefinition;
+import org.australis.cluster.metadata.TableEntry;
+/** The running scans of a table. The methods are pure and may be slow, so they are offloaded from the event loop. */
+record TableReaders(TableDefinition table, List<QueryEntry> queries) {
+    static TableReaders find(CatalogSnapshot snapshot, TableDefinition table) {
+        return new TableReaders(
+                table,
+                snapshot.list(QueryEntry.KIND).stream()
+                        .filter(query -> !query.dropped()
+                                && query.plan().scans().stream().anyMatch(scan -> scan.table().equals(table.name())))
+                        .toList());
+    }
+
+    /** Returns the names of those {@code candidates} that every scan which matches a new stream also matches. */
+    List<String> findSiblings(List<NewStream> newStreams, List<TableEntry.Stream> candidates) {
+        List<TableEntry.Stream> siblings = new ArrayList<>(candidates);
+        for (QueryEntry query : queries) {
+            for (QueryPlan.Scan scan : query.plan().scans()) {
+                if (scan.table().equals(table.name())) {
+                    StreamMatcher matcher = StreamMatcher.compile(table, scan.streamPredicate());
+                    if (newStreams.stream().anyMatch(stream -> matcher.matches(stream.name(), stream.site()))) {
+                        siblings.removeIf(stream -> !matcher.matches(stream.name(), stream.site()));
+                    }
+                }
+            }
+        }
+        return siblings.stream().map(TableEntry.Stream::name).toList();
+    }
+
+    /**
+     * Returns the changed entries of the queries that have a scan whose streams are all closed. Such a scan may have
+     * ended, so it ignores the streams of versions after {@code membershipVersion}.
+     */
+    List<QueryEntry> finishClosedScans(List<TableEntry.Stream> streams, Set<String> closedNames, long membershipVersion) {
+        List<QueryEntry> changedQueries = new ArrayList<>();
+        for (QueryEntry query : queries) {
+            List<QueryEntry.ScanAssignment> assignments = new ArrayList<>(query.scans());
+            for (int index = 0; index < assignments.size(); index++) {
+                QueryEntry.ScanAssignment assignment = assignments.get(index);
+                if (assignment.lastMembershipVersion() == Long.MAX_VALUE
+                        && isClosed(query.plan().scans().get(index), streams, closedNames)) {
+                    assignments.set(index, new QueryEntry.ScanAssignment(assignment.deadlineNanos(), membershipVersion));
+                }
+            }
+            if (!assignments.equals(query.scans())) {
+                changedQueries.add(query.withScans(assignments));
+            }
+        }
+        return changedQueries;
+    }
+
+    private boolean isClosed(QueryPlan.Scan scan, List<TableEntry.Stream> streams, Set<String> closedNames) {
+        if (closedNames.isEmpty() || !scan.table().equals(table.name())) {
+            return false;
+        }
+        StreamMatcher matcher = StreamMatcher.compile(table, scan.streamPredicate());
+        Predicate<TableEntry.Stream> matches = stream -> matcher.matches(stream.name(), stream.site());
+        return streams.stream().filter(stream -> closedNames.contains(stream.name())).anyMatch(matches)
+                && streams.stream().filter(stream -> !closedNames.contains(stream.name())).noneMatch(matches);
+    }
+}
