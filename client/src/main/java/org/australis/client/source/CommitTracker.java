@@ -1,14 +1,15 @@
 package org.australis.client.source;
 
-import org.australis.core.AustralisException;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import org.australis.protocol.source.LogOutline;
-import org.australis.protocol.source.LogPosition;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.australis.core.AustralisException;
+import org.australis.protocol.source.LogOutline;
+import org.australis.protocol.source.LogPosition;
+import org.jspecify.annotations.Nullable;
+
 /** Holds the segments that a primary has logged, until an announcement shows whether their positions are committed. */
 final class CommitTracker {
     private record Key(LogPosition position, long segmentId) {}

@@ -2,18 +2,19 @@ package org.australis.client.source;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.australis.protocol.Endpoint;
 import java.util.List;
-import org.australis.protocol.source.MemberMessage;
-import org.jspecify.annotations.Nullable;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.protocol.Endpoint;
 import org.australis.protocol.session.Service;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
+import org.australis.protocol.session.TrafficClass;
+import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
-import org.australis.core.time.Timestamps;
-import org.australis.protocol.session.TrafficClass;
-import org.australis.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
 /** A source's two sessions with one member: LIVE for fresh segments and announcements, and BULK for backlog. */
 final class MemberConnection {
     /** A member sends a frame at least every 100 ms. */

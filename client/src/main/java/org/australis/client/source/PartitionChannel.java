@@ -2,20 +2,21 @@ package org.australis.client.source;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.australis.protocol.Endpoint;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.australis.protocol.source.MemberMessage;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.Set;
-import org.australis.protocol.source.Term;
-import org.australis.core.time.Timestamps;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.source.MemberMessage;
+import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Sends the segments of one region. Each goes to the primary, live ones first. While there is no responsive primary,
  * live segments also go to a second member, which makes them readable everywhere.

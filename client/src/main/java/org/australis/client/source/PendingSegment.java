@@ -1,12 +1,13 @@
 package org.australis.client.source;
 
-import org.australis.core.AustralisException;
-import java.util.concurrent.CompletableFuture;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.australis.protocol.source.SourceMessage;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.source.SourceMessage;
+import org.jspecify.annotations.Nullable;
+
 /** A segment that has been neither acknowledged nor refused. */
 final class PendingSegment {
     /** An older segment is backlog: it travels behind live data and starts no deadline. */
@@ -21,7 +22,8 @@ final class PendingSegment {
     private final Spool spool;
     private Spool.@Nullable Entry rows;
 
-    PendingSegment(long id, List<String> streams, long from, long to, long originNanos, Spool spool, byte[] encodedRows) {
+    PendingSegment(
+            long id, List<String> streams, long from, long to, long originNanos, Spool spool, byte[] encodedRows) {
         this.id = id;
         this.streams = streams;
         this.from = from;
@@ -45,7 +47,12 @@ final class PendingSegment {
 
     SourceMessage.Segment createMessage(boolean live) {
         return new SourceMessage.Segment(
-                id, streams, from, to, live ? originNanos : SourceMessage.NO_ORIGIN, spool.read(Objects.requireNonNull(rows)));
+                id,
+                streams,
+                from,
+                to,
+                live ? originNanos : SourceMessage.NO_ORIGIN,
+                spool.read(Objects.requireNonNull(rows)));
     }
 
     /** Completes the future, with {@code refusal} if there is one. */

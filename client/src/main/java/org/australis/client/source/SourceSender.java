@@ -1,27 +1,28 @@
 package org.australis.client.source;
 
-import org.australis.client.admin.AdminClient;
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.client.admin.AdminClient;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
 import org.australis.core.io.Scheduler;
-import org.australis.protocol.source.SourceMessage;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.SourceMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Sends the segments of one table to its ingest partitions, and keeps each until it is acknowledged. Call it on the
  * endpoint's event loop. It retries for as long as the cluster is unreachable.
@@ -56,7 +57,9 @@ public final class SourceSender {
         this.endpoint = endpoint;
         this.table = table.toLowerCase(Locale.ROOT);
         admin = new AdminClient(endpoint);
-        spool = new Spool(endpoint.storage(), "spool/" + Long.toHexString(endpoint.environment().random().nextLong()));
+        spool = new Spool(
+                endpoint.storage(),
+                "spool/" + Long.toHexString(endpoint.environment().random().nextLong()));
         pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         describeTable();
     }
@@ -111,18 +114,21 @@ public final class SourceSender {
         if (encodedRows.length > SourceMessage.MAX_SEGMENT_BYTES) {
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
-                    "the rows of segment " + new Span(from, to) + " take " + encodedRows.length + " bytes; the limit is "
-                            + SourceMessage.MAX_SEGMENT_BYTES);
+                    "the rows of segment " + new Span(from, to) + " take " + encodedRows.length
+                            + " bytes; the limit is " + SourceMessage.MAX_SEGMENT_BYTES);
         }
         // A source usually names the same streams each time, and a long outage leaves many segments.
         if (!streams.equals(lastStreams)) {
             lastStreams = List.copyOf(streams);
         }
         try {
-            return new PendingSegment(nextSegmentId++, lastStreams, from, to, endpoint.monotonicNanos(), spool, encodedRows);
+            return new PendingSegment(
+                    nextSegmentId++, lastStreams, from, to, endpoint.monotonicNanos(), spool, encodedRows);
         } catch (UncheckedIOException exception) {
             throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE, "cannot spool segment " + new Span(from, to) + ": " + exception.getMessage(), exception);
+                    AustralisException.Code.UNAVAILABLE,
+                    "cannot spool segment " + new Span(from, to) + ": " + exception.getMessage(),
+                    exception);
         }
     }
 
@@ -141,8 +147,8 @@ public final class SourceSender {
         String region = Objects.requireNonNull(regionsByStream.get(segment.streams.getFirst()));
         for (String stream : segment.streams) {
             if (!region.equals(regionsByStream.get(stream))) {
-                segment.complete(AustralisException.invalid("streams '" + segment.streams.getFirst() + "' and '" + stream
-                        + "' are in different regions, so they cannot share a segment"));
+                segment.complete(AustralisException.invalid("streams '" + segment.streams.getFirst() + "' and '"
+                        + stream + "' are in different regions, so they cannot share a segment"));
                 return true;
             }
         }
@@ -153,7 +159,10 @@ public final class SourceSender {
     }
 
     private @Nullable String findUnknownStream(PendingSegment segment) {
-        return segment.streams.stream().filter(stream -> !regionsByStream.containsKey(stream)).findFirst().orElse(null);
+        return segment.streams.stream()
+                .filter(stream -> !regionsByStream.containsKey(stream))
+                .findFirst()
+                .orElse(null);
     }
 
     private List<String> listMembers(String region) {
@@ -204,14 +213,19 @@ public final class SourceSender {
             if (segment.future.isDone() || tryRoute(segment)) {
                 unroutedSegments.remove(segment.id);
             } else if (segment.getAgeNanos(startNanos) >= UNKNOWN_STREAM_NANOS) {
-                segment.complete(error != null ? error : new AustralisException(
-                        AustralisException.Code.NOT_FOUND, "table '" + table + "' has no stream '" + findUnknownStream(segment) + "'"));
+                segment.complete(
+                        error != null
+                                ? error
+                                : new AustralisException(
+                                        AustralisException.Code.NOT_FOUND,
+                                        "table '" + table + "' has no stream '" + findUnknownStream(segment) + "'"));
             }
         }
     }
 
     private AustralisException createClosedError() {
         return new AustralisException(
-                AustralisException.Code.UNAVAILABLE, "the source of table '" + table + "' was closed before the acknowledgement");
+                AustralisException.Code.UNAVAILABLE,
+                "the source of table '" + table + "' was closed before the acknowledgement");
     }
 }

@@ -1,9 +1,10 @@
 package org.australis.client.source;
 
-import org.australis.core.storage.FileFormat;
-import org.jspecify.annotations.Nullable;
-import org.australis.core.storage.RecordFile;
 import org.australis.core.io.Storage;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.RecordFile;
+import org.jspecify.annotations.Nullable;
+
 /** Holds the encoded rows of unacknowledged segments: a few MiB in memory, and the rest in files of this process. */
 final class Spool {
     private static final FileFormat FORMAT = new FileFormat("ASPL", 1);

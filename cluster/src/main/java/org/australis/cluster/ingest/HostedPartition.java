@@ -1,27 +1,28 @@
 package org.australis.cluster.ingest;
 
+import java.io.UncheckedIOException;
 import org.australis.cluster.catalog.Catalog;
-import org.australis.cluster.ingest.streams.CatalogReconciler;
-import org.australis.core.value.Durations;
-import org.australis.cluster.ingest.log.EncodedEntry;
-import org.australis.protocol.Endpoint;
-import org.australis.cluster.ingest.log.LogEntry;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.australis.cluster.ingest.replication.Member;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.ingest.store.PartitionStore;
-import org.australis.cluster.ingest.streams.PauseFiller;
-import org.australis.cluster.ingest.replication.Primary;
-import org.australis.cluster.placement.RegionTopology;
-import org.australis.cluster.ingest.store.SegmentRows;
 import org.australis.cluster.ingest.admission.Sequencer;
 import org.australis.cluster.ingest.admission.SourceGateway;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.replication.Member;
+import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.cluster.ingest.streams.CatalogReconciler;
+import org.australis.cluster.ingest.streams.PauseFiller;
 import org.australis.cluster.ingest.streams.StreamCoordinator;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.placement.RegionTopology;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import java.io.UncheckedIOException;
+import org.australis.core.value.Durations;
+import org.australis.protocol.Endpoint;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Assembles one node's copy of a partition, and runs its periodic work. */
 final class HostedPartition implements Member.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
@@ -90,7 +91,8 @@ final class HostedPartition implements Member.Listener {
                 pauseFiller.poll(primary);
             }
         } catch (UncheckedIOException exception) {
-            LOG.warn("Cannot write to ingest partition {}: {}", member.getEntry().id(), exception.getMessage());
+            LOG.warn(
+                    "Cannot write to ingest partition {}: {}", member.getEntry().id(), exception.getMessage());
         }
     }
 
@@ -114,8 +116,11 @@ final class HostedPartition implements Member.Listener {
         Primary primary = member.getPrimary();
         if (primary != null
                 && entry.entry() instanceof LogEntry.Segment segment
-                && segment.streams().length() <= store.getCommitted().getStreams().size()
-                && !store.getLogged().findGaps(segment.streams(), segment.from(), segment.to()).isEmpty()) {
+                && segment.streams().length()
+                        <= store.getCommitted().getStreams().size()
+                && !store.getLogged()
+                        .findGaps(segment.streams(), segment.from(), segment.to())
+                        .isEmpty()) {
             // The source learns of a refusal when it sends the segment to the primary itself.
             sequencer.admit(primary, SegmentRows.decode(entry), originNanos);
         }

@@ -1,35 +1,35 @@
 package org.australis.cluster.ingest;
 
-import org.australis.core.AustralisException;
-import org.australis.cluster.catalog.Catalog;
-import org.australis.cluster.catalog.CatalogSnapshot;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
+import java.io.UncheckedIOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.australis.cluster.ingest.replication.Member;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.PartitionId;
-import org.australis.cluster.ingest.replication.PeerAcceptor;
-import org.australis.cluster.ingest.replication.Probes;
-import org.australis.cluster.placement.RegionTopology;
-import org.australis.protocol.rpc.Rpc;
-import org.australis.core.io.Scheduler;
-import org.australis.protocol.session.Service;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.admission.SourceAcceptor;
 import org.australis.cluster.ingest.admission.SourceGateway;
-import java.nio.charset.StandardCharsets;
+import org.australis.cluster.ingest.replication.Member;
+import org.australis.cluster.ingest.replication.PeerAcceptor;
+import org.australis.cluster.ingest.replication.Probes;
 import org.australis.cluster.ingest.streams.StreamMethods;
-import org.australis.core.schema.TableDefinition;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
+import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import java.io.UncheckedIOException;
-import java.net.URLEncoder;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.rpc.Rpc;
+import org.australis.protocol.session.Service;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The ingest members of one node. It opens and deletes copies as the replica sets change, and routes requests to them. */
 public final class IngestService implements LocalPartitions {
@@ -65,10 +65,18 @@ public final class IngestService implements LocalPartitions {
         endpoint.messenger().listen(Service.SOURCE, _ -> new SourceAcceptor(router));
         Rpc rpc = endpoint.rpc();
         rpc.register(Probes.PROBE, this::handleProbe);
-        rpc.register(StreamMethods.DESCRIBE, request -> getPartition(request.id()).getCoordinator().describe(request));
-        rpc.register(StreamMethods.FENCE, request -> getPartition(request.id()).getCoordinator().commitFence(request));
-        rpc.register(StreamMethods.CREATE, request -> getPartition(request.id()).getCoordinator().createStreams(request));
-        rpc.register(StreamMethods.CHANGE_STATE, request -> getPartition(request.id()).getCoordinator().changeState(request));
+        rpc.register(
+                StreamMethods.DESCRIBE,
+                request -> getPartition(request.id()).getCoordinator().describe(request));
+        rpc.register(
+                StreamMethods.FENCE,
+                request -> getPartition(request.id()).getCoordinator().commitFence(request));
+        rpc.register(
+                StreamMethods.CREATE,
+                request -> getPartition(request.id()).getCoordinator().createStreams(request));
+        rpc.register(
+                StreamMethods.CHANGE_STATE,
+                request -> getPartition(request.id()).getCoordinator().changeState(request));
         rpc.register(StreamMethods.FORCE_TRUST, id -> {
             getPartition(id).getMember().forceTrust();
             return CompletableFuture.completedFuture(true);
@@ -117,7 +125,8 @@ public final class IngestService implements LocalPartitions {
         try {
             partitions.put(
                     entry.id(),
-                    new HostedPartition(endpoint, catalog, topology, table, entry, getDirectory(entry.id()), maxChunkBytes));
+                    new HostedPartition(
+                            endpoint, catalog, topology, table, entry, getDirectory(entry.id()), maxChunkBytes));
         } catch (UncheckedIOException | AustralisException exception) {
             LOG.error("Cannot open ingest partition {}", entry.id(), exception);
             return;
@@ -149,8 +158,10 @@ public final class IngestService implements LocalPartitions {
             return member.handleProbe(request.promise());
         }
         if (latest != null
-                && (!entries.containsKey(request.id()) || !endpoint.storage().list(getDirectory(request.id())).isEmpty())) {
-            // This node cannot become a member yet. Its disk may hold the most complete log, so it must not appear empty.
+                && (!entries.containsKey(request.id())
+                        || !endpoint.storage().list(getDirectory(request.id())).isEmpty())) {
+            // This node cannot become a member yet. Its disk may hold the most complete log, so it must not appear
+            // empty.
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has not opened " + request.id());
         }

@@ -1,29 +1,30 @@
 package org.australis.cluster.ingest;
 
-import java.util.function.ToLongFunction;
 import java.util.ArrayList;
-import org.australis.core.AustralisException;
-import org.australis.cluster.catalog.Catalog;
-import org.australis.protocol.admin.ClusterStatus;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.ingest.streams.PartitionCaller;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.PartitionId;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.replication.Probes;
-import org.australis.cluster.placement.RegionTopology;
+import org.australis.cluster.ingest.streams.PartitionCaller;
 import org.australis.cluster.ingest.streams.StreamCreator;
 import org.australis.cluster.ingest.streams.StreamMethods;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
-import org.australis.protocol.source.Term;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import java.util.TreeMap;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
+
 /** The stream statements. Any node can run them. The futures fail with an {@code AustralisException}. */
 public final class StreamAdministration {
     private static final long DESCRIBE_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
@@ -45,9 +46,11 @@ public final class StreamAdministration {
         if (streams.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        List<String> pausedNames = streams.stream().filter(NewStream::paused).map(NewStream::name).toList();
+        List<String> pausedNames =
+                streams.stream().filter(NewStream::paused).map(NewStream::name).toList();
         return StreamCreator.createStreams(endpoint, catalog, topology, table, streams)
-                .thenCompose(created -> callPrimaries(table, streams.stream().map(NewStream::name).toList(), null)
+                .thenCompose(created -> callPrimaries(
+                                table, streams.stream().map(NewStream::name).toList(), null)
                         .thenCompose(_ -> callPrimaries(table, pausedNames, StreamState.PAUSED))
                         .handle((_, error) -> {
                             if (error != null) {
@@ -79,12 +82,20 @@ public final class StreamAdministration {
     public CompletableFuture<List<ClusterStatus.StreamStatus>> listStreamStatuses(String table) {
         return describePartitions(table, true).thenApply(descriptions -> {
             Map<String, ClusterStatus.StreamStatus> statuses = new HashMap<>();
-            descriptions.forEach(description -> description.streams().forEach(status -> statuses.put(status.name(), status)));
+            descriptions.forEach(
+                    description -> description.streams().forEach(status -> statuses.put(status.name(), status)));
             return catalog.getSnapshot().get(TableEntry.KIND, table).streams().stream()
                     .map(stream -> statuses.getOrDefault(
                             stream.name(),
                             new ClusterStatus.StreamStatus(
-                                    table, stream.name(), stream.site(), stream.region(), "unknown", stream.start(), stream.start(), List.of())))
+                                    table,
+                                    stream.name(),
+                                    stream.site(),
+                                    stream.region(),
+                                    "unknown",
+                                    stream.start(),
+                                    stream.start(),
+                                    List.of())))
                     .toList();
         });
     }
@@ -100,18 +111,26 @@ public final class StreamAdministration {
         return CompletableFuture.completedFuture(catalog.getSnapshot())
                 .thenApply(snapshot -> snapshot.get(PartitionEntry.KIND, id.toString()))
                 .thenCompose(entry -> Probes.probeNodes(
-                        endpoint.rpc(), entry.members(), new Probes.Request(id, entry, Term.NONE), DESCRIBE_TIMEOUT_NANOS))
+                        endpoint.rpc(),
+                        entry.members(),
+                        new Probes.Request(id, entry, Term.NONE),
+                        DESCRIBE_TIMEOUT_NANOS))
                 .thenCompose(statuses -> {
                     if (statuses.values().stream().anyMatch(Probes.Status::hasPrimary)) {
                         throw new AustralisException(
-                                AustralisException.Code.CONFLICT, "ingest partition " + id + " has a primary and needs no recovery");
+                                AustralisException.Code.CONFLICT,
+                                "ingest partition " + id + " has a primary and needs no recovery");
                     }
                     String node = statuses.entrySet().stream()
-                            .max(Comparator.comparing(status -> status.getValue().lastPosition()))
+                            .max(Comparator.comparing(
+                                    status -> status.getValue().lastPosition()))
                             .orElseThrow(() -> new AustralisException(
-                                    AustralisException.Code.UNAVAILABLE, "no member of ingest partition " + id + " answers"))
+                                    AustralisException.Code.UNAVAILABLE,
+                                    "no member of ingest partition " + id + " answers"))
                             .getKey();
-                    return endpoint.rpc().call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS).thenApply(_ -> node);
+                    return endpoint.rpc()
+                            .call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS)
+                            .thenApply(_ -> node);
                 });
     }
 
@@ -138,7 +157,8 @@ public final class StreamAdministration {
             String region = regionsByName.get(name);
             if (region == null) {
                 throw new AustralisException(
-                        AustralisException.Code.NOT_FOUND, "table '" + table.definition().name() + "' has no stream '" + name + "'");
+                        AustralisException.Code.NOT_FOUND,
+                        "table '" + table.definition().name() + "' has no stream '" + name + "'");
             }
             namesByRegion.computeIfAbsent(region, _ -> new ArrayList<>()).add(name);
         }
@@ -147,10 +167,12 @@ public final class StreamAdministration {
 
     private CompletableFuture<Long> findMaximum(String table, ToLongFunction<StreamMethods.Description> getTime) {
         return describePartitions(table, false)
-                .thenApply(descriptions -> descriptions.stream().mapToLong(getTime).reduce(Timestamps.BEGINNING, Math::max));
+                .thenApply(descriptions ->
+                        descriptions.stream().mapToLong(getTime).reduce(Timestamps.BEGINNING, Math::max));
     }
 
-    private CompletableFuture<List<StreamMethods.Description>> describePartitions(String table, boolean includeStreams) {
+    private CompletableFuture<List<StreamMethods.Description>> describePartitions(
+            String table, boolean includeStreams) {
         return caller.describePartitions(
                 PartitionCaller.listPartitions(catalog.getSnapshot(), table), includeStreams, DESCRIBE_TIMEOUT_NANOS);
     }

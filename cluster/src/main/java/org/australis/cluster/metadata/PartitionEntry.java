@@ -1,8 +1,9 @@
 package org.australis.cluster.metadata;
 
-import org.australis.cluster.catalog.CatalogKind;
 import java.util.List;
 import java.util.stream.Stream;
+import org.australis.cluster.catalog.CatalogKind;
+
 /**
  * The replica set of an ingest partition, stored under {@code id.toString()}.
  *

@@ -1,8 +1,10 @@
 package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+
 /** Listens to one member's view, and measures how long after its end each live span becomes readable. */
 final class FreshnessProbe implements PartitionView.Listener {
     private final IngestCluster cluster;
@@ -23,7 +25,8 @@ final class FreshnessProbe implements PartitionView.Listener {
     /** Checks that each segment sent since the start was readable, with its origin, within {@code bound} of its sending. */
     void verify(long bound) {
         assertThat(resetCount).isZero();
-        assertThat(liveSpans.findGaps(startTime, cluster.world.getTime() - bound - 2 * TestSite.TICK)).isEmpty();
+        assertThat(liveSpans.findGaps(startTime, cluster.world.getTime() - bound - 2 * TestSite.TICK))
+                .isEmpty();
         assertThat(maxDelay).isLessThan(bound);
         assertThat(maxOriginError).isLessThan(TestSite.TICK + 20 * Timestamps.MILLISECOND);
     }

@@ -1,32 +1,32 @@
 package org.australis.cluster.ingest;
 
-import org.australis.protocol.admin.AdminMethods;
-import org.australis.cluster.catalog.CatalogSnapshot;
-import java.util.concurrent.CompletableFuture;
-import org.australis.core.schema.DataType;
-import org.australis.protocol.Endpoint;
-import org.australis.core.schema.Field;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.australis.cluster.ingest.replication.Member;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.PartitionId;
-import org.australis.cluster.placement.RegionTopology;
-import org.australis.core.schema.Schema;
-import org.australis.testkit.SimulatedNetwork;
-import org.australis.testkit.SimulatedProcess;
-import org.australis.testkit.SimulatedWorld;
-import org.australis.core.schema.TableDefinition;
-import org.australis.cluster.metadata.TableEntry;
-import org.australis.core.time.Timestamps;
-import java.util.TreeMap;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.InMemoryCatalog;
 import org.australis.cluster.catalog.RingCluster;
+import org.australis.cluster.ingest.replication.Member;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.testkit.SimulatedNetwork;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.testkit.SimulatedWorld;
 
 /** Simulated nodes that run only ingest. The catalog is in memory, and is reachable as a process of region "catalog" is. */
 final class IngestCluster {
@@ -146,7 +146,10 @@ final class IngestCluster {
         PartitionView view = findView(node);
         return view == null
                 ? Timestamps.BEGINNING
-                : view.getStreams().stream().mapToLong(PartitionView.StreamView::getCommittedFrontier).min().orElseThrow();
+                : view.getStreams().stream()
+                        .mapToLong(PartitionView.StreamView::getCommittedFrontier)
+                        .min()
+                        .orElseThrow();
     }
 
     /** Runs until the set is the default one, and each of its members has committed and can read all up to {@code time}. */
@@ -154,7 +157,8 @@ final class IngestCluster {
         world.runUntil(
                 () -> getEntry().predecessors().isEmpty()
                         && getEntry().members().stream()
-                                .allMatch(node -> getCommittedFrontier(node) >= time && findMember(node).isHistoryComplete()),
+                                .allMatch(node -> getCommittedFrontier(node) >= time
+                                        && findMember(node).isHistoryComplete()),
                 60 * SECOND);
     }
 
@@ -164,21 +168,27 @@ final class IngestCluster {
         IngestService service = new IngestService(endpoint, view, topology, CHUNK_BYTES);
         nodes.put(endpoint.name(), new Node(service, new StreamAdministration(endpoint, view, topology), view));
         view.setReachable(reachesCatalog(endpoint.name()));
-        endpoint.rpc().register(AdminMethods.PING, _ -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
-        endpoint.rpc().register(
-                AdminMethods.DESCRIBE_TABLE,
-                request -> CompletableFuture.completedFuture(describeTable(view.getSnapshot(), request.name())));
+        endpoint.rpc()
+                .register(
+                        AdminMethods.PING, _ -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+        endpoint.rpc()
+                .register(
+                        AdminMethods.DESCRIBE_TABLE,
+                        request ->
+                                CompletableFuture.completedFuture(describeTable(view.getSnapshot(), request.name())));
         service.start();
     }
 
     private static AdminMethods.TableDescription describeTable(CatalogSnapshot snapshot, String name) {
         TableEntry table = snapshot.get(TableEntry.KIND, name);
         Map<String, List<String>> membersByRegion = new TreeMap<>();
-        snapshot.list(PartitionEntry.KIND).forEach(entry -> membersByRegion.put(entry.id().region(), entry.members()));
+        snapshot.list(PartitionEntry.KIND)
+                .forEach(entry -> membersByRegion.put(entry.id().region(), entry.members()));
         return new AdminMethods.TableDescription(
                 table.definition(),
                 table.streams().stream()
-                        .map(stream -> new AdminMethods.StreamDescription(stream.name(), stream.site(), stream.region(), stream.start()))
+                        .map(stream -> new AdminMethods.StreamDescription(
+                                stream.name(), stream.site(), stream.region(), stream.start()))
                         .toList(),
                 membersByRegion);
     }

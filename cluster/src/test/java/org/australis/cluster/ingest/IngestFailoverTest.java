@@ -1,14 +1,14 @@
 package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import java.util.Map;
-import org.australis.testkit.SimulatedProcess;
-import org.junit.jupiter.api.Test;
 import static org.australis.cluster.ingest.IngestCluster.HOME;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.List;
+import java.util.Map;
+import org.australis.testkit.SimulatedProcess;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,8 +25,12 @@ class IngestFailoverTest {
         assertThat(cluster.getEntry().members()).hasSize(expectedMemberCount);
         assertThat(site.getAcknowledgedBoundary()).isGreaterThan(cluster.world.getTime() - 200 * MILLISECOND);
 
-        cluster.getEntry().members().forEach(member -> cluster.world.getProcess(member).powerOff());
-        cluster.getEntry().members().forEach(member -> cluster.world.getProcess(member).restart());
+        cluster.getEntry()
+                .members()
+                .forEach(member -> cluster.world.getProcess(member).powerOff());
+        cluster.getEntry()
+                .members()
+                .forEach(member -> cluster.world.getProcess(member).restart());
         cluster.world.runFor(3 * SECOND);
 
         site.finishAndVerify();
@@ -34,7 +38,17 @@ class IngestFailoverTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, crash", "0, pause", "0, powerOff", "0, isolate", "1, crash", "1, pause", "2, crash", "2, pause", "2, splitRegion"})
+    @CsvSource({
+        "0, crash",
+        "0, pause",
+        "0, powerOff",
+        "0, isolate",
+        "1, crash",
+        "1, pause",
+        "2, crash",
+        "2, pause",
+        "2, splitRegion"
+    })
     void replacesALostMemberWithinFourSecondsAndStaysFresh(int memberIndex, String fault) {
         IngestCluster cluster = new IngestCluster(2);
         TestSite site = cluster.startSite();
@@ -57,7 +71,10 @@ class IngestFailoverTest {
         site.finishAndVerify();
         assertThat(site.getMaxAcknowledgementGap()).isLessThan(3500 * MILLISECOND);
         assertThat(cluster.getEntry().epoch()).isEqualTo(2);
-        assertThat(cluster.getEntry().members()).doesNotContain(victim.getName()).filteredOn(node -> node.startsWith(HOME)).hasSize(2);
+        assertThat(cluster.getEntry().members())
+                .doesNotContain(victim.getName())
+                .filteredOn(node -> node.startsWith(HOME))
+                .hasSize(2);
     }
 
     @ParameterizedTest
@@ -97,7 +114,8 @@ class IngestFailoverTest {
     void cutOffHomeRegionKeepsItsMembersAndCommitsItsBacklogAfterHealing() {
         IngestCluster cluster = new IngestCluster(5);
         TestSite site = cluster.startSite();
-        FreshnessProbe backupProbe = new FreshnessProbe(cluster, cluster.getMember(1).getName());
+        FreshnessProbe backupProbe =
+                new FreshnessProbe(cluster, cluster.getMember(1).getName());
         cluster.network.isolate(HOME);
         cluster.world.runFor(600 * SECOND);
         assertThat(site.getAcknowledgedBoundary()).isLessThan(5 * SECOND);
@@ -106,7 +124,8 @@ class IngestFailoverTest {
         cluster.network.setBandwidth(400_000);
         cluster.network.heal();
         cluster.world.runFor(2 * SECOND);
-        FreshnessProbe remoteProbe = new FreshnessProbe(cluster, cluster.getMember(2).getName());
+        FreshnessProbe remoteProbe =
+                new FreshnessProbe(cluster, cluster.getMember(2).getName());
         assertThat(site.getAcknowledgedBoundary()).isLessThan(600 * SECOND);
         cluster.world.runFor(8 * SECOND);
 
@@ -127,12 +146,14 @@ class IngestFailoverTest {
         cluster.world.runFor(SECOND);
         long from = site.getBoundary();
         List<FreshnessProbe> probes = List.of(
-                new FreshnessProbe(cluster, cluster.getMember(0).getName()), new FreshnessProbe(cluster, cluster.getMember(1).getName()));
+                new FreshnessProbe(cluster, cluster.getMember(0).getName()),
+                new FreshnessProbe(cluster, cluster.getMember(1).getName()));
         cluster.world.runFor(60 * SECOND);
 
         assertThat(cluster.listPrimaries()).isEmpty();
         probes.forEach(probe -> probe.verify(FRESHNESS_BOUND));
-        assertThat(TestSite.formatRows(cluster.findView(cluster.getMember(1).getName()).read(from, from + 50 * SECOND)))
+        assertThat(TestSite.formatRows(
+                        cluster.findView(cluster.getMember(1).getName()).read(from, from + 50 * SECOND)))
                 .isEqualTo(TestSite.formatRows(site.generateRows(from, from + 50 * SECOND)));
         cluster.network.heal();
         site.finishAndVerify();
@@ -145,7 +166,8 @@ class IngestFailoverTest {
         TestSite site = cluster.startSite();
         cluster.network.isolate(site.endpoint.name());
         cluster.world.runFor(300 * SECOND);
-        PartitionView.StreamView stream = cluster.findView(cluster.getMember(2).getName()).getStreams().getFirst();
+        PartitionView.StreamView stream =
+                cluster.findView(cluster.getMember(2).getName()).getStreams().getFirst();
         assertThat(stream.isSourceResponsive()).isFalse();
 
         cluster.network.setBandwidth(200_000);
@@ -159,7 +181,9 @@ class IngestFailoverTest {
         probe.verify(FRESHNESS_BOUND);
         site.finishAndVerify();
         cluster.world.runFor(5 * SECOND);
-        assertThat(stream.isSourceResponsive()).as("an idle source sends heartbeats").isTrue();
+        assertThat(stream.isSourceResponsive())
+                .as("an idle source sends heartbeats")
+                .isTrue();
     }
 
     @Test
@@ -177,7 +201,8 @@ class IngestFailoverTest {
         site.finishAndVerify();
         assertThat(cluster.getEntry().members()).hasSize(3).contains(victim.getName());
         assertThat(cluster.listNodeNames())
-                .filteredOn(node -> !cluster.world.getProcess(node).getDisk().listFiles().isEmpty())
+                .filteredOn(node ->
+                        !cluster.world.getProcess(node).getDisk().listFiles().isEmpty())
                 .containsExactlyInAnyOrderElementsOf(cluster.getEntry().members());
     }
 }

@@ -1,20 +1,22 @@
 package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchBuilder;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.australis.client.source.SourceSender;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.RowHash;
 import org.australis.core.io.Scheduler;
-import org.australis.client.source.SourceSender;
 import org.australis.core.time.Timestamps;
-import java.util.TreeMap;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+
 /** A source that sends one segment for all streams of a site every 50 ms. Event time is simulated time. */
 final class TestSite {
     static final long TICK = 50 * Timestamps.MILLISECOND;
@@ -55,7 +57,8 @@ final class TestSite {
     /** Returns the rows as sorted text, for comparisons. */
     static List<String> formatRows(Batch rows) {
         return IntStream.range(0, rows.rowCount())
-                .mapToObj(row -> rows.times()[row] + "," + rows.getInts(1)[row] + "," + rows.getInts(2)[row] + "," + rows.getLongs(3)[row])
+                .mapToObj(row -> rows.times()[row] + "," + rows.getInts(1)[row] + "," + rows.getInts(2)[row] + ","
+                        + rows.getLongs(3)[row])
                 .sorted()
                 .toList();
     }
@@ -122,9 +125,22 @@ final class TestSite {
             long first = (long) site * IngestCluster.STREAMS_PER_SITE;
             long time = tick * TICK;
             batches.add(buildRows(
-                    time, first, site, variant, time, first, site, variant,
-                    time + TICK / 2, first + 1, site, RowHash.mix(tick),
-                    time + TICK - 1, first + 2, site, tick));
+                    time,
+                    first,
+                    site,
+                    variant,
+                    time,
+                    first,
+                    site,
+                    variant,
+                    time + TICK / 2,
+                    first + 1,
+                    site,
+                    RowHash.mix(tick),
+                    time + TICK - 1,
+                    first + 2,
+                    site,
+                    tick));
         }
         return Batch.concatenate(batches);
     }
@@ -139,7 +155,8 @@ final class TestSite {
         Futures.addCallbacks(
                 future,
                 _ -> {
-                    maxAcknowledgementGap = Math.max(maxAcknowledgementGap, cluster.world.getTime() - lastAcknowledgementTime);
+                    maxAcknowledgementGap =
+                            Math.max(maxAcknowledgementGap, cluster.world.getTime() - lastAcknowledgementTime);
                     lastAcknowledgementTime = cluster.world.getTime();
                 },
                 _ -> {});

@@ -1,7 +1,7 @@
 package org.australis.protocol.admin;
 
-import org.australis.core.time.Span;
 import java.util.List;
+import org.australis.core.time.Span;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 

@@ -3,6 +3,7 @@ package org.australis.protocol.source;
 import java.util.List;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /**
  * The term of each entry of a log.
  *

@@ -2,6 +2,7 @@ package org.australis.protocol.source;
 
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /** Identifies an entry of an ingest log. Logs that share a position are equal up to it. Indexes start at 1. */
 public record LogPosition(Term term, long index) implements Comparable<LogPosition> {
     /** The end of an empty log. */

@@ -1,10 +1,11 @@
 package org.australis.protocol.source;
 
-import org.australis.core.AustralisException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
 /** A message from a member to a source. */
 public sealed interface MemberMessage {
     /** The ordinals are part of the wire format. */
@@ -51,8 +52,10 @@ public sealed interface MemberMessage {
      * position is committed; so a member keeps no state per unacknowledged segment. Without a position, a refusal is
      * final at once, and otherwise the source must send the segment again.
      */
-    record Receipt(long segmentId, @Nullable LogPosition position, @Nullable AustralisException refusal)
-            implements MemberMessage {
+    record Receipt(
+            long segmentId,
+            @Nullable LogPosition position,
+            @Nullable AustralisException refusal) implements MemberMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.RECEIPT);

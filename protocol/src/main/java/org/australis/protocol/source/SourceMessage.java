@@ -3,6 +3,7 @@ package org.australis.protocol.source;
 import java.util.List;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /** A message from a source to a member. */
 public sealed interface SourceMessage {
     /** The origin of backlog. */

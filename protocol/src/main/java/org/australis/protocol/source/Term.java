@@ -3,6 +3,7 @@ package org.australis.protocol.source;
 import java.util.Comparator;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /**
  * The period in which one process is the primary of an ingest partition.
  *

@@ -1,24 +1,25 @@
 package org.australis.cluster.ingest.admission;
 
+import java.util.BitSet;
 import java.util.function.IntToLongFunction;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.cluster.ingest.store.StreamColumns;
+import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
-import java.util.BitSet;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
-import org.australis.core.schema.DataType;
-import org.australis.cluster.ingest.log.EncodedEntry;
-import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.core.batch.RowOrder;
-import org.australis.cluster.ingest.store.SegmentRows;
-import org.australis.protocol.source.SourceMessage;
-import org.australis.core.time.Span;
-import org.australis.cluster.ingest.store.StreamColumns;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.TableDefinition;
-import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
+import org.australis.protocol.source.SourceMessage;
+
 /** Checks a source's segment against the table and the streams. Errors are INVALID and name the row and column. */
 final class SegmentValidator {
     private final StreamColumns columns;
@@ -42,17 +43,20 @@ final class SegmentValidator {
         checkSpan();
         Batch received = decodeRows();
         if (received.isEmpty()) {
-            return SegmentRows.encode(LogEntry.Segment.createEmpty(streams, message.from(), message.to(), false), received);
+            return SegmentRows.encode(
+                    LogEntry.Segment.createEmpty(streams, message.from(), message.to(), false), received);
         }
         checkColumnTypes(received);
         Column[] values = received.columns().clone();
         int firstStream = streams.nextSetBit(0);
         boolean changed = received.findTimeColumn() != table.timeColumn();
         if (streams.cardinality() == 1) {
-            changed |= fillNulls(values, table.streamColumn(), columns.getStreamValues(), firstStream, received.rowCount());
+            changed |= fillNulls(
+                    values, table.streamColumn(), columns.getStreamValues(), firstStream, received.rowCount());
             changed |= fillNulls(values, table.siteColumn(), columns.getSiteValues(), firstStream, received.rowCount());
         } else if (table.streamColumn() < 0) {
-            throw createError("table '" + table.name() + "' has no stream column, so a segment with rows must have one stream");
+            throw createError(
+                    "table '" + table.name() + "' has no stream column, so a segment with rows must have one stream");
         }
         Batch rows = new Batch(received.rowCount(), received.getLongs(table.timeColumn()), values);
         for (int column = 0; column < values.length; column++) {
@@ -83,7 +87,8 @@ final class SegmentValidator {
 
     private Batch decodeRows() {
         if (message.rows().length > SourceMessage.MAX_SEGMENT_BYTES) {
-            throw createError("its rows take " + message.rows().length + " bytes; the limit is " + SourceMessage.MAX_SEGMENT_BYTES);
+            throw createError("its rows take " + message.rows().length + " bytes; the limit is "
+                    + SourceMessage.MAX_SEGMENT_BYTES);
         }
         try {
             return BatchCodec.decode(message.rows());
@@ -94,12 +99,14 @@ final class SegmentValidator {
 
     private void checkColumnTypes(Batch rows) {
         if (rows.columns().length != table.schema().size()) {
-            throw createError("its rows have " + rows.columns().length + " columns; expected " + table.schema().size());
+            throw createError("its rows have " + rows.columns().length + " columns; expected "
+                    + table.schema().size());
         }
         for (int column = 0; column < rows.columns().length; column++) {
             DataType type = table.schema().getType(column);
             if (rows.getColumn(column).physicalType() != type.physicalType()) {
-                throw createError(0, column, "holds " + rows.getColumn(column).physicalType() + " values; expected " + type);
+                throw createError(
+                        0, column, "holds " + rows.getColumn(column).physicalType() + " values; expected " + type);
             }
         }
     }
@@ -137,7 +144,12 @@ final class SegmentValidator {
         switch (type.kind()) {
             case BOOLEAN -> checkRange(rows, column, row -> rows.getInts(column)[row], 0, 1);
             case TIMESTAMP ->
-                checkRange(rows, column, row -> rows.getLongs(column)[row], Timestamps.MIN_ROW_TIME, Timestamps.MAX_ROW_TIME);
+                checkRange(
+                        rows,
+                        column,
+                        row -> rows.getLongs(column)[row],
+                        Timestamps.MIN_ROW_TIME,
+                        Timestamps.MAX_ROW_TIME);
             case DECIMAL -> {
                 long maximum = Math.powExact(10L, type.precision()) - 1;
                 checkRange(rows, column, row -> rows.getLongs(column)[row], -maximum, maximum);
@@ -150,7 +162,11 @@ final class SegmentValidator {
         for (int row = 0; row < rows.rowCount(); row++) {
             long value = getValue.applyAsLong(row);
             if (value < minimum || value > maximum) {
-                throw createError(row, column, "holds " + value + ", which is outside the range of " + table.schema().getType(column));
+                throw createError(
+                        row,
+                        column,
+                        "holds " + value + ", which is outside the range of "
+                                + table.schema().getType(column));
             }
         }
     }
@@ -171,12 +187,16 @@ final class SegmentValidator {
                     : columns.findStreamIndex(rows.getColumn(table.streamColumn()), row);
             if (stream < 0 || !streams.get(stream)) {
                 throw createError(
-                        row, table.streamColumn(), "holds " + formatValue(rows, table.streamColumn(), row) + ", which is not a stream of the segment");
+                        row,
+                        table.streamColumn(),
+                        "holds " + formatValue(rows, table.streamColumn(), row)
+                                + ", which is not a stream of the segment");
             }
             TableEntry.Stream definition = columns.getStreams().get(stream);
             long time = rows.times()[row];
             if (time < message.from() || time >= message.to()) {
-                throw createError(row, table.timeColumn(), "holds " + Timestamps.format(time) + ", which is outside the span");
+                throw createError(
+                        row, table.timeColumn(), "holds " + Timestamps.format(time) + ", which is outside the span");
             }
             if (time < definition.start()) {
                 throw createError(
@@ -186,27 +206,35 @@ final class SegmentValidator {
                                 + Timestamps.format(definition.start()));
             }
             if (table.siteColumn() >= 0
-                    && RowOrder.compareValues(rows.getColumn(table.siteColumn()), row, columns.getSiteValues(), stream) != 0) {
+                    && RowOrder.compareValues(rows.getColumn(table.siteColumn()), row, columns.getSiteValues(), stream)
+                            != 0) {
                 throw createError(
                         row,
                         table.siteColumn(),
                         "holds " + formatValue(rows, table.siteColumn(), row) + ", but stream '" + definition.name()
-                                + (definition.site().isEmpty() ? "' has no site" : "' is of site '" + definition.site() + "'"));
+                                + (definition.site().isEmpty()
+                                        ? "' has no site"
+                                        : "' is of site '" + definition.site() + "'"));
             }
         }
     }
 
     private String formatValue(Batch rows, int column, int row) {
-        String text = Values.formatText(rows.getColumn(column), row, table.schema().getType(column));
+        String text =
+                Values.formatText(rows.getColumn(column), row, table.schema().getType(column));
         return text == null ? "NULL" : Values.quoteText(text);
     }
 
     private AustralisException createError(int row, int column, String cause) {
-        return createError("row " + (row + 1) + ", column '" + table.schema().getField(column).name() + "' " + cause);
+        return createError("row " + (row + 1) + ", column '"
+                + table.schema().getField(column).name() + "' " + cause);
     }
 
     private AustralisException createError(String cause) {
-        String subject = streams.isEmpty() ? "" : " of stream '" + columns.getStreams().get(streams.nextSetBit(0)).name() + "'";
+        String subject = streams.isEmpty()
+                ? ""
+                : " of stream '"
+                        + columns.getStreams().get(streams.nextSetBit(0)).name() + "'";
         return AustralisException.invalid("segment " + new Span(message.from(), message.to()) + subject + ": " + cause);
     }
 }

@@ -1,19 +1,20 @@
 package org.australis.cluster.ingest.admission;
 
-import org.australis.core.AustralisException;
 import java.util.List;
+import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.replication.Member;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.ingest.state.PartitionState;
-import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.replication.Primary;
-import org.australis.cluster.ingest.store.SegmentRows;
-import org.australis.core.time.Span;
+import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.state.StreamProgress;
 import org.australis.cluster.ingest.state.StreamSpan;
-import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
 /** The primary's rule for segments: the first content logged for a span wins. */
 public final class Sequencer {
     /** Below this much free disk space, only segments that extend a contiguous prefix are logged, so queries can drain. */
@@ -46,7 +47,8 @@ public final class Sequencer {
         PartitionState logged = store.getLogged();
         LogEntry.Segment segment = source.segment();
         for (StreamSpan overlap : StreamSpan.collect(
-                segment.streams(), stream -> logged.getStream(stream).getCoverage().intersect(segment.from(), segment.to()))) {
+                segment.streams(),
+                stream -> logged.getStream(stream).getCoverage().intersect(segment.from(), segment.to()))) {
             AustralisException refusal = compareOverlap(source, overlap);
             if (refusal != null) {
                 return refusal;
@@ -69,7 +71,9 @@ public final class Sequencer {
 
     private @Nullable AustralisException checkGap(LogEntry.Segment segment, StreamSpan gap) {
         boolean extendsPrefix = false;
-        for (int index = gap.streams().nextSetBit(0); index >= 0; index = gap.streams().nextSetBit(index + 1)) {
+        for (int index = gap.streams().nextSetBit(0);
+                index >= 0;
+                index = gap.streams().nextSetBit(index + 1)) {
             StreamProgress stream = member.getStore().getLogged().getStream(index);
             if (stream.getState() == StreamState.PAUSED) {
                 return createError(AustralisException.Code.CONFLICT, segment, stream, "the stream is paused");
@@ -85,7 +89,9 @@ public final class Sequencer {
     private @Nullable AustralisException compareOverlap(SegmentRows source, StreamSpan overlap) {
         PartitionStore store = member.getStore();
         LogEntry.Segment segment = source.segment();
-        List<StreamProgress> streams = overlap.streams().stream().mapToObj(store.getLogged()::getStream).toList();
+        List<StreamProgress> streams = overlap.streams().stream()
+                .mapToObj(store.getLogged()::getStream)
+                .toList();
         // Outside these times neither side has rows, so a long empty overlap costs no reading.
         long firstRowTime = segment.firstRowTime();
         long rowsEnd = segment.rowsEnd();
@@ -93,7 +99,8 @@ public final class Sequencer {
             firstRowTime = Math.min(firstRowTime, stream.getFirstRowTime());
             rowsEnd = Math.max(rowsEnd, stream.getRowsEnd());
         }
-        StreamSpan part = new StreamSpan(overlap.streams(), Math.max(overlap.from(), firstRowTime), Math.min(overlap.to(), rowsEnd));
+        StreamSpan part = new StreamSpan(
+                overlap.streams(), Math.max(overlap.from(), firstRowTime), Math.min(overlap.to(), rowsEnd));
         if (part.from() >= part.to()) {
             return null;
         }
@@ -103,11 +110,16 @@ public final class Sequencer {
                     member.isHistoryComplete() ? AustralisException.Code.CONFLICT : AustralisException.Code.UNAVAILABLE,
                     segment,
                     streams.getFirst(),
-                    "it overlaps committed rows before " + Timestamps.format(retainedFrom) + ", which are no longer retained");
+                    "it overlaps committed rows before " + Timestamps.format(retainedFrom)
+                            + ", which are no longer retained");
         }
         return store.hasEqualRows(part, source)
                 ? null
-                : createError(AustralisException.Code.CONFLICT, segment, streams.getFirst(), describeConflict(streams.getFirst(), overlap));
+                : createError(
+                        AustralisException.Code.CONFLICT,
+                        segment,
+                        streams.getFirst(),
+                        describeConflict(streams.getFirst(), overlap));
     }
 
     private static String describeConflict(StreamProgress stream, StreamSpan overlap) {
@@ -127,6 +139,7 @@ public final class Sequencer {
             AustralisException.Code code, LogEntry.Segment segment, StreamProgress stream, String cause) {
         return new AustralisException(
                 code,
-                "segment " + new Span(segment.from(), segment.to()) + " of stream '" + stream.getDefinition().name() + "': " + cause);
+                "segment " + new Span(segment.from(), segment.to()) + " of stream '"
+                        + stream.getDefinition().name() + "': " + cause);
     }
 }

@@ -1,15 +1,16 @@
 package org.australis.cluster.ingest.admission;
 
-import org.australis.core.AustralisException;
-import org.australis.protocol.source.MemberMessage;
-import org.jspecify.annotations.Nullable;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
+import org.australis.core.AustralisException;
+import org.australis.core.wire.WireReader;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
+import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
-import org.australis.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
 /** Handles a session that a source has opened, and routes it to the gateway of its partition. */
 public final class SourceAcceptor implements SessionHandler {
     /** The partitions that a node knows. */
@@ -37,7 +38,8 @@ public final class SourceAcceptor implements SessionHandler {
             gateway = directory.findGateway(id);
         }
         if (id == null) {
-            throw AustralisException.corrupt("the first message of source '" + session.getPeerName() + "' is not a hello");
+            throw AustralisException.corrupt(
+                    "the first message of source '" + session.getPeerName() + "' is not a hello");
         }
         if (gateway == null || !gateway.equals(directory.findGateway(id))) {
             PartitionEntry entry = directory.findEntry(id);

@@ -1,27 +1,28 @@
 package org.australis.cluster.ingest.admission;
 
-import org.australis.core.AustralisException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.log.StreamSets;
+import org.australis.cluster.ingest.replication.Member;
+import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.core.AustralisException;
+import org.australis.protocol.session.Session;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.MemberMessage;
+import org.australis.protocol.source.SourceMessage;
+import org.australis.protocol.source.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.australis.cluster.ingest.replication.Member;
-import org.australis.protocol.source.MemberMessage;
-import org.australis.cluster.ingest.store.PartitionStore;
-import org.australis.cluster.ingest.PartitionView;
-import org.australis.cluster.ingest.replication.Primary;
-import org.australis.cluster.ingest.store.SegmentRows;
-import org.australis.protocol.session.Session;
-import java.util.Set;
-import org.australis.protocol.source.SourceMessage;
-import org.australis.cluster.ingest.log.StreamSets;
-import org.australis.protocol.source.Term;
-import java.io.UncheckedIOException;
+
 /** Serves the sources of one partition. It keeps no state per unacknowledged segment. */
 public final class SourceGateway {
     private static final Logger LOG = LoggerFactory.getLogger(SourceGateway.class);
@@ -152,6 +153,8 @@ public final class SourceGateway {
     private MemberMessage.Status createStatus() {
         Primary primary = member.getPrimary();
         return new MemberMessage.Status(
-                member.getEntry().epoch(), member.getEntry().members(), primary == null ? Term.NONE : primary.getTerm());
+                member.getEntry().epoch(),
+                member.getEntry().members(),
+                primary == null ? Term.NONE : primary.getTerm());
     }
 }

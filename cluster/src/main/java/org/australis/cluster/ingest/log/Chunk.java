@@ -1,16 +1,16 @@
 package org.australis.cluster.ingest.log;
 
-import java.util.ArrayList;
-import org.australis.core.AustralisException;
-import org.australis.core.storage.FileFormat;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import org.australis.core.storage.RecordFile;
-import org.australis.core.io.Storage;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Storage;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file of consecutive entries. Its records are a header, the entries and, once it is sealed, an index of the entries,

@@ -1,12 +1,13 @@
 package org.australis.cluster.ingest.log;
 
 import java.util.ArrayList;
-import org.australis.core.AustralisException;
 import java.util.List;
 import java.util.Locale;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Storage;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.australis.core.io.Storage;
+
 /** The files of one log. */
 public final class ChunkDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDirectory.class);
@@ -32,7 +33,9 @@ public final class ChunkDirectory {
 
     /** Opens the chunks in the order of their indexes. The last one is unsealed. */
     List<Chunk> openChunks() {
-        List<String> names = storage.list(path).stream().filter(name -> name.endsWith(SUFFIX)).toList();
+        List<String> names = storage.list(path).stream()
+                .filter(name -> name.endsWith(SUFFIX))
+                .toList();
         List<Chunk> chunks = new ArrayList<>();
         for (String name : names) {
             String chunkPath = path + "/" + name;

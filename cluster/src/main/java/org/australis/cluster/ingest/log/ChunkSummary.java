@@ -7,6 +7,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /**
  * What stays in memory of each chunk.
  *
@@ -28,7 +29,8 @@ record ChunkSummary(int entryCount, long rowCount, List<Span> rowSpans) {
         }
         List<Span> exactSpans = spans.toList();
         if (!exactSpans.isEmpty()) {
-            List<Span> gaps = spans.findGaps(exactSpans.getFirst().from(), exactSpans.getLast().to());
+            List<Span> gaps = spans.findGaps(
+                    exactSpans.getFirst().from(), exactSpans.getLast().to());
             gaps.sort(Comparator.comparingDouble(gap -> (double) gap.from() - gap.to()));
             for (int index = 0; index < gaps.size(); index++) {
                 Span gap = gaps.get(index);

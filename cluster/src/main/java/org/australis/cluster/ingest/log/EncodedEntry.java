@@ -5,6 +5,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /**
  * An entry in the form in which it is stored and replicated.
  *

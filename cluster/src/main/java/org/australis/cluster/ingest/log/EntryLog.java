@@ -1,15 +1,16 @@
 package org.australis.cluster.ingest.log;
 
 import java.util.ArrayList;
-import org.australis.core.io.Environment;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Timestamps;
-import java.util.TreeMap;
+
 /**
  * Entries by index, in chunk files. The entries from {@link #getContiguousStart} on have no gap. Older ones may be
  * missing, because they are trimmed or because the member joined later. Memory holds one summary per chunk and the
@@ -103,7 +104,8 @@ public final class EntryLog {
     public long computePriorRowsEnd(long index) {
         Chunk chunk = loadChunk(index);
         List<LogEntry> priorEntries = chunk.getEntries().subList(0, (int) (index - chunk.getFirstIndex()));
-        return Math.max(chunk.getPriorRowsEnd(), ChunkSummary.compute(priorEntries).getRowsEnd());
+        return Math.max(
+                chunk.getPriorRowsEnd(), ChunkSummary.compute(priorEntries).getRowsEnd());
     }
 
     public LogEntry getEntry(long index) {
@@ -211,7 +213,9 @@ public final class EntryLog {
         List<ChunkSummary> summaries = new ArrayList<>();
         for (Chunk chunk : chunks.descendingMap().values()) {
             ChunkSummary summary = chunk.getSummary();
-            if (summary != null && summary.rowCount() > 0 && summary.rowSpans().getFirst().from() >= from) {
+            if (summary != null
+                    && summary.rowCount() > 0
+                    && summary.rowSpans().getFirst().from() >= from) {
                 summaries.add(summary);
             }
             if (chunk.getPriorRowsEnd() <= from) {
@@ -278,7 +282,8 @@ public final class EntryLog {
 
     /** Returns the chunk that holds {@code index}, and marks it as the most recently used. */
     private Chunk loadChunk(long index) {
-        Chunk chunk = Objects.requireNonNull(chunks.floorEntry(index), "the log lacks the index").getValue();
+        Chunk chunk = Objects.requireNonNull(chunks.floorEntry(index), "the log lacks the index")
+                .getValue();
         if (chunk.getSummary() != null) {
             loadedChunks.addLast(chunk);
             if (loadedChunks.size() > MAX_LOADED_CHUNK_COUNT) {
@@ -295,7 +300,9 @@ public final class EntryLog {
     private void updateBounds() {
         groupSync.setWrittenIndex(getLastIndex());
         contiguousChunk = activeChunk;
-        for (Chunk chunk : chunks.headMap(activeChunk.getFirstIndex(), false).descendingMap().values()) {
+        for (Chunk chunk : chunks.headMap(activeChunk.getFirstIndex(), false)
+                .descendingMap()
+                .values()) {
             if (chunk.getEndIndex() != contiguousChunk.getFirstIndex()) {
                 return;
             }

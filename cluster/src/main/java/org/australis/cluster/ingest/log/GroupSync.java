@@ -2,8 +2,9 @@ package org.australis.cluster.ingest.log;
 
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.australis.core.io.Scheduler;
 import java.util.Set;
+import org.australis.core.io.Scheduler;
+
 /** Group commit: one round of syncs at a time serves all requests that were made before it began. */
 final class GroupSync {
     private final Scheduler scheduler;

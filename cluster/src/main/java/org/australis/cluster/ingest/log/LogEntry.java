@@ -1,14 +1,15 @@
 package org.australis.cluster.ingest.log;
 
-import org.australis.core.batch.Batch;
 import java.util.BitSet;
 import java.util.List;
-import org.australis.core.batch.RowHash;
 import org.australis.cluster.metadata.TableEntry;
-import org.australis.protocol.source.Term;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.source.Term;
+
 /** An entry of the log, without its rows. Streams are named by their index in order of creation. */
 public sealed interface LogEntry {
     /** The ordinals are part of the log format. */
@@ -83,7 +84,14 @@ public sealed interface LogEntry {
             return rowCount == 0
                     ? createEmpty(streams, from, to, abandoned)
                     : new Segment(
-                            streams, from, to, abandoned, rowCount, reader.readLong(), reader.readLong(), reader.readLong());
+                            streams,
+                            from,
+                            to,
+                            abandoned,
+                            rowCount,
+                            reader.readLong(),
+                            reader.readLong(),
+                            reader.readLong());
         }
 
         /** Returns {@code to}, or for a closing segment the end of its rows. */

@@ -3,6 +3,7 @@ package org.australis.cluster.ingest.log;
 import java.util.BitSet;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /** Encodes a set of stream indexes as runs, since the streams of a site are usually consecutive. */
 public final class StreamSets {
     /** The most streams that one partition may have. */

@@ -1,13 +1,14 @@
 package org.australis.cluster.ingest.replication;
 
-import org.australis.cluster.ingest.log.EncodedEntry;
-import org.australis.cluster.ingest.log.EntryLog;
 import java.util.HashMap;
 import java.util.Map;
-import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.PartitionView;
-import org.australis.protocol.session.Session;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.EntryLog;
+import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.session.Session;
+
 /** The role that follows a primary, for one round. */
 final class Backup {
     /** A member that lacks rows above the consumer floor copies them for at most this long before it counts. */
@@ -103,8 +104,8 @@ final class Backup {
         replica.flush(() -> {
             if (!closed) {
                 following = true;
-                session.send(
-                        new PeerMessage.Follow(lead.round(), replica.incarnation, store.getLog().getLastIndex())::write);
+                session.send(new PeerMessage.Follow(
+                        lead.round(), replica.incarnation, store.getLog().getLastIndex())::write);
                 sendAcknowledgement();
             }
         });

@@ -1,13 +1,13 @@
 package org.australis.cluster.ingest.replication;
 
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.log.LogEntry;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.ingest.PartitionView;
-import org.australis.protocol.source.Term;
 import org.australis.protocol.session.TrafficClass;
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The primary's side of one backup. A backup that keeps up gets live entries on the LIVE connection. One that is behind
@@ -103,7 +103,8 @@ final class BackupLink {
         }
         incarnation = follow.incarnation();
         if (follow.lastIndex() < getCommitIndex()) {
-            liveSession.send(new PeerMessage.Install(round, replica.store.getCommitted().encode()));
+            liveSession.send(
+                    new PeerMessage.Install(round, replica.store.getCommitted().encode()));
             return;
         }
         streaming = true;
@@ -152,9 +153,12 @@ final class BackupLink {
         public void onMessage(PeerMessage message) {
             if (message instanceof PeerMessage.Reject reject) {
                 replica.owner.promiseTerm(reject.promisedTerm());
-            } else if (message instanceof PeerMessage.Follow follow && follow.round().equals(round)) {
+            } else if (message instanceof PeerMessage.Follow follow
+                    && follow.round().equals(round)) {
                 handleFollow(follow);
-            } else if (message instanceof PeerMessage.Acknowledge ack && ack.round().equals(round) && streaming) {
+            } else if (message instanceof PeerMessage.Acknowledge ack
+                    && ack.round().equals(round)
+                    && streaming) {
                 handleAcknowledge(ack.index());
             }
         }

@@ -3,18 +3,19 @@ package org.australis.cluster.ingest.replication;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
-import java.util.List;
+import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.protocol.source.Term;
-import org.australis.core.time.Timestamps;
+
 /** Decides whether a copy that has no primary takes over. Within an epoch this needs no catalog. */
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
@@ -79,7 +80,8 @@ final class Election {
                     }
                 },
                 error -> {
-                    LOG.error("Cannot probe the holders of {}", replica.getEntry().id(), error);
+                    LOG.error(
+                            "Cannot probe the holders of {}", replica.getEntry().id(), error);
                     postpone(RETRY_DELAY_NANOS);
                 });
     }
@@ -126,7 +128,8 @@ final class Election {
                 .filter(node -> TakeoverRule.isLogComplete(entry, node, statuses))
                 .filter(node -> statuses.keySet().stream().anyMatch(replica::isInHomeRegion)
                         || getStatus.apply(node).hasDemand())
-                .min(Comparator.<String, Boolean>comparing(node -> !entry.members().contains(node))
+                .min(Comparator.<String, Boolean>comparing(
+                                node -> !entry.members().contains(node))
                         .thenComparing(node -> !replica.isInHomeRegion(node))
                         .thenComparing(node -> getStatus.apply(node).lastPosition(), Comparator.reverseOrder()))
                 .orElse(null);

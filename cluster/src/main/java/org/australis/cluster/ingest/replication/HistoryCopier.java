@@ -1,18 +1,19 @@
 package org.australis.cluster.ingest.replication;
 
-import org.australis.cluster.ingest.log.Chunk;
 import java.util.Comparator;
-import org.australis.protocol.Endpoint;
-import org.australis.cluster.ingest.log.EntryLog;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.australis.cluster.ingest.log.Chunk;
+import org.australis.cluster.ingest.log.EntryLog;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.session.TrafficClass;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.metadata.PartitionEntry;
-import java.util.Set;
-import org.australis.core.time.Timestamps;
-import org.australis.protocol.session.TrafficClass;
+
 /** Fills the gap below the contiguous part of the log from other holders, newest chunk first. */
 final class HistoryCopier implements PeerSession.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
@@ -95,7 +96,8 @@ final class HistoryCopier implements PeerSession.Handler {
                 exhaustedIndex = endIndex;
             }
             disconnect();
-            deadlineNanos = replica.endpoint.monotonicNanos() + (holderIndex < listHolders().size() ? 0 : RETRY_DELAY_NANOS);
+            deadlineNanos = replica.endpoint.monotonicNanos()
+                    + (holderIndex < listHolders().size() ? 0 : RETRY_DELAY_NANOS);
         }
     }
 
@@ -105,8 +107,10 @@ final class HistoryCopier implements PeerSession.Handler {
         PartitionEntry entry = replica.getEntry();
         return entry.listHolders().stream()
                 .filter(node -> !node.equals(endpoint.name()))
-                .sorted(Comparator.<String, Boolean>comparing(node -> !entry.members().contains(node))
-                        .thenComparing(node -> !endpoint.config().getNode(node).region().equals(endpoint.region())))
+                .sorted(Comparator.<String, Boolean>comparing(
+                                node -> !entry.members().contains(node))
+                        .thenComparing(node ->
+                                !endpoint.config().getNode(node).region().equals(endpoint.region())))
                 .toList();
     }
 

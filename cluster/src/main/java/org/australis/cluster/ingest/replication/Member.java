@@ -1,22 +1,23 @@
 package org.australis.cluster.ingest.replication;
 
-import org.australis.core.AustralisException;
 import java.util.BitSet;
-import org.australis.cluster.catalog.Catalog;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.log.EncodedEntry;
-import org.australis.protocol.Endpoint;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.source.Term;
-import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** One node's part in the replication of a partition. It is the primary, a backup, or waiting for either role. */
 public final class Member {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
@@ -189,7 +190,8 @@ public final class Member {
         peers.recordMessage(session.getPeerName());
         switch (message) {
             case PeerMessage.Heartbeat heartbeat -> peers.handleHeartbeat(session.getPeerName(), heartbeat);
-            case PeerMessage.Offer offer -> handleOffer(offer.entry(), Replica.toLocalOrigin(session, offer.originNanos()));
+            case PeerMessage.Offer offer ->
+                handleOffer(offer.entry(), Replica.toLocalOrigin(session, offer.originNanos()));
             case PeerMessage.Lead lead -> handleLead(session, lead);
             case PeerMessage.Append append ->
                 runInRound(
@@ -201,7 +203,9 @@ public final class Member {
                     role.handleInstall(install);
                     historyCopier.poll();
                 });
-            default -> throw AustralisException.corrupt("unexpected " + message.getClass().getSimpleName() + " message");
+            default ->
+                throw AustralisException.corrupt(
+                        "unexpected " + message.getClass().getSimpleName() + " message");
         }
     }
 
@@ -273,13 +277,15 @@ public final class Member {
         String self = replica.endpoint.name();
         Term term = sealedTerm;
         if (term.equals(Term.NONE)) {
-            if (!isMember() || !TakeoverRule.isLogComplete(getEntry(), self, Map.of(self, replica.createStatus(false)))) {
+            if (!isMember()
+                    || !TakeoverRule.isLogComplete(getEntry(), self, Map.of(self, replica.createStatus(false)))) {
                 return;
             }
             term = replica.createTermAfter(Term.NONE);
             promiseTerm(term);
         }
-        if (!term.equals(replica.getPromisedTerm()) || term.epoch() != getEntry().epoch()) {
+        if (!term.equals(replica.getPromisedTerm())
+                || term.epoch() != getEntry().epoch()) {
             return;
         }
         Term newTerm = term;

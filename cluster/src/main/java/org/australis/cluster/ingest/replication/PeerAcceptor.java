@@ -1,12 +1,13 @@
 package org.australis.cluster.ingest.replication;
 
 import org.australis.cluster.ingest.log.EntryLog;
-import org.jspecify.annotations.Nullable;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
+import org.australis.core.wire.WireReader;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
-import org.australis.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
 /** Handles a session that another holder has opened: it routes messages to the local copy, and serves history. */
 public final class PeerAcceptor implements SessionHandler {
     /** The copies of a node. */

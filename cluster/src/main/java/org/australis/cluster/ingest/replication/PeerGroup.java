@@ -3,12 +3,13 @@ package org.australis.cluster.ingest.replication;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.australis.protocol.source.Term;
+import java.util.TreeMap;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.session.TrafficClass;
-import java.util.TreeMap;
+import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
+
 /** The traffic between members that needs no primary: heartbeats, relayed commits and offers. */
 final class PeerGroup {
     private static final long HEARTBEAT_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;

@@ -2,14 +2,15 @@ package org.australis.cluster.ingest.replication;
 
 import java.util.BitSet;
 import org.australis.cluster.ingest.log.EncodedEntry;
-import org.australis.core.wire.Json;
-import org.australis.protocol.source.LogOutline;
-import org.australis.protocol.source.LogPosition;
-import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.ingest.log.StreamSets;
-import org.australis.protocol.source.Term;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.source.LogOutline;
+import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.Term;
+
 /** A message between two holders of a partition. */
 sealed interface PeerMessage {
     /** The ordinals are part of the wire format. */

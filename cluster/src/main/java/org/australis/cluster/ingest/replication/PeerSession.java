@@ -1,10 +1,11 @@
 package org.australis.cluster.ingest.replication;
 
+import org.australis.core.wire.WireReader;
 import org.australis.protocol.session.Service;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.australis.protocol.session.TrafficClass;
-import org.australis.core.wire.WireReader;
+
 /** An outgoing session to another holder. It exchanges catalog entries before anything else. */
 final class PeerSession implements SessionHandler {
     /** Receives the events of the session. */

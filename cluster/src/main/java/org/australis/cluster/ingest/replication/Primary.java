@@ -2,17 +2,18 @@ package org.australis.cluster.ingest.replication;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import org.australis.cluster.ingest.log.EncodedEntry;
-import java.util.List;
-import org.australis.cluster.ingest.log.LogEntry;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.ingest.PartitionView;
 import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
+
 /** The role that orders entries, for one term. */
 public final class Primary {
     private record CommitWaiter(long index, CompletableFuture<Boolean> future) {}
@@ -29,7 +30,8 @@ public final class Primary {
     Primary(Replica replica, Term term) {
         this.replica = replica;
         this.term = term;
-        boolean firstTermOfEpoch = replica.store.getLogged().getLastPosition().term().epoch() < term.epoch();
+        boolean firstTermOfEpoch =
+                replica.store.getLogged().getLastPosition().term().epoch() < term.epoch();
         append(new LogEntry.TermStart(term));
         termStartIndex = replica.store.getLog().getLastIndex();
         List<PartitionEntry.ReplicaSet> predecessors = replica.getEntry().predecessors();
@@ -96,7 +98,9 @@ public final class Primary {
         }
         // Entries of earlier terms commit only with one of this term: until then, a log that ends in a later term
         // than theirs would count as more complete without holding them.
-        if (closed || index < termStartIndex || index <= replica.store.getCommitted().getLastIndex()) {
+        if (closed
+                || index < termStartIndex
+                || index <= replica.store.getCommitted().getLastIndex()) {
             return;
         }
         replica.owner.commit(index);

@@ -1,18 +1,19 @@
 package org.australis.cluster.ingest.replication;
 
 import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.admin.Futures;
-import org.australis.protocol.source.LogPosition;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.Futures;
 import org.australis.protocol.rpc.Rpc;
 import org.australis.protocol.rpc.RpcMethod;
+import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.Term;
-import org.australis.core.time.Timestamps;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /** Asks nodes for the state of their copies of a partition. */
 public final class Probes {
     public static final RpcMethod<Request, Status> PROBE = new RpcMethod<>("ingest_probe", Request.class, Status.class);

@@ -1,7 +1,8 @@
 package org.australis.cluster.ingest.replication;
 
-import org.jspecify.annotations.Nullable;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
 /**
  * After a long split, connections reopen at different moments, so a member may seem lost while its neighbours answer.
  * This delays decisions for a while after such a split, and not after a fresh failure.

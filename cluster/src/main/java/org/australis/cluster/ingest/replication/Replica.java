@@ -1,24 +1,25 @@
 package org.australis.cluster.ingest.replication;
 
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
-import org.australis.core.storage.FileFormat;
-import org.australis.core.wire.Json;
-import org.australis.protocol.source.LogPosition;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.ingest.store.PartitionStore;
-import org.australis.cluster.ingest.PartitionView;
-import org.australis.cluster.placement.RegionTopology;
-import org.australis.protocol.session.Session;
-import org.australis.core.storage.SnapshotFile;
-import org.australis.protocol.source.Term;
-import org.australis.core.time.Timestamps;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.SnapshotFile;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.Json;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.session.Session;
+import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
+
 /** The state that the roles of one copy share, and the durable part of it. */
 final class Replica {
     private static final FileFormat FORMAT = new FileFormat("AIMB", 1);

@@ -1,18 +1,19 @@
 package org.australis.cluster.ingest.replication;
 
-import org.australis.core.AustralisException;
-import org.australis.cluster.metadata.PartitionId;
-import java.util.Set;
 import java.util.ArrayList;
-import org.australis.cluster.catalog.CatalogSnapshot;
-import org.australis.core.config.ClusterConfig;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.jspecify.annotations.Nullable;
+
 /** Chooses replica sets: two nodes in the home region and one in the nearest other region, where there are that many. */
 public final class ReplicaSetPlanner {
     private static final int HOME_MEMBER_COUNT = 2;
@@ -32,7 +33,9 @@ public final class ReplicaSetPlanner {
 
     /** Chooses the first set of a partition among {@code availableNodes}, or throws UNAVAILABLE. */
     public PartitionEntry planFirstEntry(PartitionId id, Set<String> availableNodes) {
-        List<String> nodes = listCandidates(id.region(), false).stream().filter(availableNodes::contains).toList();
+        List<String> nodes = listCandidates(id.region(), false).stream()
+                .filter(availableNodes::contains)
+                .toList();
         List<String> members = selectMembers(id.region(), nodes);
         if (members == null || !getRegion(members.getFirst()).equals(id.region())) {
             throw new AustralisException(
@@ -67,9 +70,12 @@ public final class ReplicaSetPlanner {
      *
      * @param nodes the available nodes in order of preference. The first one is always chosen.
      */
-    @Nullable List<String> selectMembers(String homeRegion, List<String> nodes) {
-        List<String> members = new ArrayList<>(
-                nodes.stream().filter(node -> getRegion(node).equals(homeRegion)).limit(HOME_MEMBER_COUNT).toList());
+    @Nullable
+    List<String> selectMembers(String homeRegion, List<String> nodes) {
+        List<String> members = new ArrayList<>(nodes.stream()
+                .filter(node -> getRegion(node).equals(homeRegion))
+                .limit(HOME_MEMBER_COUNT)
+                .toList());
         int minRegionCount = Math.min(2, topology.listRegions().size());
         for (String node : nodes) {
             if (countRegions(members) < minRegionCount
@@ -82,14 +88,17 @@ public final class ReplicaSetPlanner {
                 members.add(node);
             }
         }
-        boolean isSafe = countRegions(members) >= minRegionCount && members.size() >= Math.min(2, config.nodes().size());
+        boolean isSafe = countRegions(members) >= minRegionCount
+                && members.size() >= Math.min(2, config.nodes().size());
         return isSafe ? members : null;
     }
 
     /** Returns whether a set has the default size and the default number of members in the home region. */
     boolean isDefaultSet(String homeRegion, List<String> members) {
         return members.size() >= getDefaultSize(homeRegion)
-                && members.stream().filter(member -> getRegion(member).equals(homeRegion)).count()
+                && members.stream()
+                                .filter(member -> getRegion(member).equals(homeRegion))
+                                .count()
                         >= getHomeMemberCount(homeRegion);
     }
 

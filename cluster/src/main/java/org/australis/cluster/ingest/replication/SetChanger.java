@@ -1,17 +1,18 @@
 package org.australis.cluster.ingest.replication;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.australis.protocol.admin.Futures;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.australis.cluster.metadata.PartitionEntry;
-import java.util.Set;
-import org.australis.protocol.source.Term;
-import org.australis.core.time.Timestamps;
-import org.australis.cluster.catalog.Transaction;
+
 /** Makes this copy's catalog calls, one at a time: set changes, their completion, and confirmation of the epoch. */
 final class SetChanger {
     private static final Logger LOG = LoggerFactory.getLogger(SetChanger.class);
@@ -133,7 +134,8 @@ final class SetChanger {
                 },
                 error -> {
                     finishCall();
-                    LOG.debug("Catalog call for {} failed: {}", replica.getEntry().id(), error.getMessage());
+                    LOG.debug(
+                            "Catalog call for {} failed: {}", replica.getEntry().id(), error.getMessage());
                 });
     }
 

@@ -3,6 +3,7 @@ package org.australis.cluster.ingest.replication;
 import java.util.List;
 import java.util.Map;
 import org.australis.cluster.metadata.PartitionEntry;
+
 /**
  * The trust rule. A committed entry is on every member of the set that committed it, so one member that has lost
  * nothing knows all of them. A member that has restarted may have an empty or rolled-back disk.

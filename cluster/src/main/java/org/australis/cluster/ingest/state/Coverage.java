@@ -5,6 +5,7 @@ import java.util.List;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+
 /** The spans of one stream that are present. Segments that arrive in order take constant time and allocate nothing. */
 public final class Coverage {
     private final long start;

@@ -5,16 +5,17 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import org.australis.cluster.ingest.log.LogEntry;
-import org.australis.protocol.source.LogOutline;
-import org.australis.protocol.source.LogPosition;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.australis.cluster.ingest.log.StreamSets;
 import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.log.StreamSets;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.source.LogOutline;
+import org.australis.protocol.source.LogPosition;
+
 /** The result of applying a prefix of the log. Its size does not depend on the number of segments. */
 public final class PartitionState {
     /**
@@ -121,7 +122,8 @@ public final class PartitionState {
 
     /** Returns the parts of a segment that are absent. */
     public List<StreamSpan> findGaps(BitSet segmentStreams, long from, long to) {
-        return StreamSpan.collect(segmentStreams, index -> streams.get(index).getCoverage().findGaps(from, to));
+        return StreamSpan.collect(
+                segmentStreams, index -> streams.get(index).getCoverage().findGaps(from, to));
     }
 
     public void apply(LogEntry entry) {

@@ -1,14 +1,15 @@
 package org.australis.cluster.ingest.state;
 
 import java.util.List;
+import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
-import org.australis.cluster.ingest.StreamState;
-import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+
 /** The state of one stream. */
 public final class StreamProgress {
     private final TableEntry.Stream definition;

@@ -2,12 +2,13 @@ package org.australis.cluster.ingest.state;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.function.IntFunction;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.australis.cluster.ingest.log.LogEntry;
 import java.util.Map;
+import java.util.function.IntFunction;
+import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.core.time.Span;
+
 /** One span of several streams. */
 public record StreamSpan(BitSet streams, long from, long to) {
     /** Groups the spans that {@code spanFinder} returns for each stream index by span. */

@@ -1,9 +1,10 @@
 package org.australis.cluster.ingest.store;
 
-import org.australis.core.batch.Batch;
 import java.util.LinkedHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+
 /** The most recently used batches, up to a total size. */
 final class BatchCache<K> {
     private static final long ENTRY_OVERHEAD_BYTES = 1024;

@@ -2,24 +2,24 @@ package org.australis.cluster.ingest.store;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
 import java.util.BitSet;
-import org.australis.core.io.Clock;
-import org.australis.cluster.ingest.state.Coverage;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.australis.cluster.ingest.log.LogEntry;
-import org.australis.cluster.ingest.state.PartitionState;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.australis.cluster.ingest.PartitionView;
-import org.australis.core.time.Span;
+import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.state.Coverage;
+import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.state.StreamProgress;
 import org.australis.cluster.ingest.state.StreamSpan;
-import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
 public final class MemberView implements PartitionView {
@@ -176,7 +176,8 @@ public final class MemberView implements PartitionView {
             recordSourceActivity(segment.streams());
         }
         for (StreamSpan part : parts) {
-            int[] indexes = part.streams().get(0, committedStreams.size()).stream().toArray();
+            int[] indexes =
+                    part.streams().get(0, committedStreams.size()).stream().toArray();
             long finiteEnd = Math.clamp(segment.getFiniteEnd(), part.from(), part.to());
             notifyArrival(new Arrival(indexes, part.from(), finiteEnd, originNanos));
             notifyArrival(new Arrival(indexes, finiteEnd, part.to(), NO_ORIGIN));
@@ -203,7 +204,8 @@ public final class MemberView implements PartitionView {
     private void removeOldArrivals() {
         long oldestNanos = clock.monotonicNanos() - REPLAY_NANOS;
         while (!recentArrivals.isEmpty()
-                && (recentArrivals.getFirst().originNanos() < oldestNanos || recentArrivals.size() > MAX_REPLAY_COUNT)) {
+                && (recentArrivals.getFirst().originNanos() < oldestNanos
+                        || recentArrivals.size() > MAX_REPLAY_COUNT)) {
             recentArrivals.removeFirst();
         }
     }

@@ -1,18 +1,19 @@
 package org.australis.cluster.ingest.store;
 
 import java.util.ArrayList;
-import org.australis.core.batch.Batch;
-import org.australis.cluster.ingest.state.Coverage;
+import java.util.List;
+import java.util.function.Supplier;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
-import org.australis.core.io.Environment;
-import java.util.List;
 import org.australis.cluster.ingest.log.LogEntry;
-import org.jspecify.annotations.Nullable;
+import org.australis.cluster.ingest.state.Coverage;
 import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.state.StreamSpan;
-import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Segments that are readable although the local log lacks them: the member has no primary, is catching up, or got a
  * source's hedge first. They are spilled to disk, never overlap each other, and do not outlive the process.
@@ -78,7 +79,9 @@ final class OfferLog {
         while (!isEmpty()
                 && getLog().getEntry(firstIndex) instanceof LogEntry.Segment segment
                 && segment.streams().length() <= committed.getStreams().size()
-                && committed.findGaps(segment.streams(), segment.from(), segment.to()).isEmpty()) {
+                && committed
+                        .findGaps(segment.streams(), segment.from(), segment.to())
+                        .isEmpty()) {
             firstIndex++;
         }
         if (isEmpty()) {

@@ -1,23 +1,24 @@
 package org.australis.cluster.ingest.store;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
+import java.util.List;
 import org.australis.cluster.ingest.log.ChunkDirectory;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
-import org.australis.core.io.Environment;
-import org.australis.core.storage.FileFormat;
-import java.util.List;
 import org.australis.cluster.ingest.log.LogEntry;
-import org.jspecify.annotations.Nullable;
 import org.australis.cluster.ingest.state.PartitionState;
-import org.australis.core.storage.SnapshotFile;
-import org.australis.core.io.Storage;
 import org.australis.cluster.ingest.state.StreamProgress;
 import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Storage;
 import org.australis.core.schema.TableDefinition;
-import java.io.UncheckedIOException;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.SnapshotFile;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One member's copy of a partition. It keeps two states, one at the commit index and one at the end of the log, so the
  * uncommitted entries between them take no memory. A checkpoint of the committed state bounds the replay at a restart.
@@ -88,7 +89,10 @@ public final class PartitionStore {
     public StreamColumns getColumns() {
         if (columns == null) {
             columns = new StreamColumns(
-                    table, logged.getStreams().stream().map(StreamProgress::getDefinition).toList());
+                    table,
+                    logged.getStreams().stream()
+                            .map(StreamProgress::getDefinition)
+                            .toList());
         }
         return columns;
     }
@@ -105,7 +109,8 @@ public final class PartitionStore {
             columns = null;
             view.addLoggedStreams();
         } else if (encoded.entry() instanceof LogEntry.Segment segment) {
-            if (!offers.isEmpty() && offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns())) {
+            if (!offers.isEmpty()
+                    && offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns())) {
                 discardOffers();
             }
             view.addSegment(segment, originNanos);
@@ -140,7 +145,8 @@ public final class PartitionStore {
         while (committed.getLastIndex() < index) {
             committed.apply(log.getEntry(committed.getLastIndex() + 1));
         }
-        if (committed.getStreams().size() != streamCount || committed.getFences().size() != fenceCount) {
+        if (committed.getStreams().size() != streamCount
+                || committed.getFences().size() != fenceCount) {
             view.resetListeners();
             // A member that restarts in a cut-off region can serve only the streams that it knows to be committed.
             writeCheckpoint(() -> {});
@@ -238,12 +244,16 @@ public final class PartitionStore {
     long findStepEnd(long from, long limit, int maxRowCount) {
         long bound = Math.min(
                 limit,
-                Math.min(log.findRowCountBound(from, maxRowCount), offers.getLog().findRowCountBound(from, maxRowCount)));
+                Math.min(
+                        log.findRowCountBound(from, maxRowCount),
+                        offers.getLog().findRowCountBound(from, maxRowCount)));
         List<LogEntry.Segment> segments = new ArrayList<>();
         log.visitSegments(log.getContiguousStart(), from, bound, (_, segment) -> segments.add(segment));
         if (!offers.isEmpty()) {
             offers.getLog().visitSegments(offers.getFirstIndex(), from, bound, (_, segment) -> {
-                if (!logged.getStream(segment.streams().nextSetBit(0)).getCoverage().contains(segment.from(), segment.to())) {
+                if (!logged.getStream(segment.streams().nextSetBit(0))
+                        .getCoverage()
+                        .contains(segment.from(), segment.to())) {
                     segments.add(segment);
                 }
                 return true;

@@ -1,13 +1,14 @@
 package org.australis.cluster.ingest.store;
 
-import org.australis.core.batch.Batch;
+import java.util.function.Supplier;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.log.LogEntry;
-import org.jspecify.annotations.Nullable;
-import org.australis.core.batch.RowHash;
 import org.australis.cluster.ingest.state.StreamSpan;
-import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.jspecify.annotations.Nullable;
+
 /** Reads the rows of an {@link EntryLog} through a cache of decoded batches. */
 final class RowLog {
     private static final long CACHE_BYTES = 8 << 20;
@@ -61,7 +62,8 @@ final class RowLog {
         private long digest;
 
         void add(StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
-            if (!segment.mayHaveRowsIn(part.from(), part.to()) || !segment.streams().intersects(part.streams())) {
+            if (!segment.mayHaveRowsIn(part.from(), part.to())
+                    || !segment.streams().intersects(part.streams())) {
                 return;
             }
             if (part.from() <= segment.firstRowTime()

@@ -1,10 +1,11 @@
 package org.australis.cluster.ingest.store;
 
-import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+
 /**
  * A segment with its rows.
  *

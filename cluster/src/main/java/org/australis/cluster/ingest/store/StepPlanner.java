@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.core.time.Timestamps;
+
 /**
  * Divides a span into steps of bounded row count. Of the times up to which a step may go, it takes the one with the
  * most trailing zero bits and moves it to a segment edge. Readers that start at different times therefore soon end

@@ -1,23 +1,23 @@
 package org.australis.cluster.ingest.store;
 
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import java.util.BitSet;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.Field;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.australis.cluster.ingest.log.LogEntry;
-import java.util.Map;
-import org.australis.cluster.ingest.state.StreamSpan;
 import org.australis.core.schema.TableDefinition;
-import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.value.Values;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
 /** Relates the stream and site columns of a table to the streams of a partition. */
 public final class StreamColumns {

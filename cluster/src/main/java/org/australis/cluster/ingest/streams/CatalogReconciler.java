@@ -2,22 +2,23 @@ package org.australis.cluster.ingest.streams;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
-import java.util.List;
 import org.australis.cluster.ingest.log.LogEntry;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import org.australis.cluster.ingest.replication.Member;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.state.StreamProgress;
 import org.australis.cluster.metadata.TableEntry;
-import org.australis.protocol.source.Term;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * On the primary, makes the log and the table's catalog entry agree. It logs the streams that the catalog lists, and
  * finishes what a failed statement has left: streams that only the log has, and an unresolved fence.
@@ -83,7 +84,10 @@ public final class CatalogReconciler {
     private void repairCatalog(CatalogSnapshot snapshot, TableEntry table) {
         PartitionState committed = member.getStore().getCommitted();
         List<TableEntry.Stream> streams = StreamDefinitions.mergeStreams(
-                table, committed.getStreams().stream().map(StreamProgress::getDefinition).toList());
+                table,
+                committed.getStreams().stream()
+                        .map(StreamProgress::getDefinition)
+                        .toList());
         long version = committed.getFences().stream()
                 .mapToLong(PartitionState.Fence::membershipVersion)
                 .reduce(table.membershipVersion(), Math::max);
@@ -95,6 +99,7 @@ public final class CatalogReconciler {
         Futures.addCallbacks(
                 catalog.submit(StreamDefinitions.createTableUpdate(snapshot, table, version, streams)),
                 _ -> {},
-                error -> LOG.debug("Cannot update table {}: {}", table.definition().name(), error.getMessage()));
+                error -> LOG.debug(
+                        "Cannot update table {}: {}", table.definition().name(), error.getMessage()));
     }
 }

@@ -1,18 +1,19 @@
 package org.australis.cluster.ingest.streams;
 
-import org.australis.core.AustralisException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
-import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.admin.HedgedCall;
-import java.util.List;
-import java.util.Optional;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.PartitionId;
 import org.australis.protocol.rpc.RpcMethod;
-import org.australis.core.time.Timestamps;
+
 /** Calls the members of a partition until one answers, following changes of the replica set. */
 public final class PartitionCaller {
     /** Long enough for a set change. */

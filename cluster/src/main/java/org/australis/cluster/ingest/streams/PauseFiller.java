@@ -1,27 +1,28 @@
 package org.australis.cluster.ingest.streams;
 
-import java.util.stream.LongStream;
 import java.util.BitSet;
-import org.australis.cluster.catalog.Catalog;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import org.australis.cluster.ingest.log.LogEntry;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.replication.Member;
+import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.ingest.state.PartitionState;
+import org.australis.cluster.ingest.state.StreamSpan;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
-import org.australis.cluster.ingest.state.PartitionState;
-import org.australis.cluster.ingest.PartitionView;
-import org.australis.cluster.ingest.replication.Primary;
-import java.util.Set;
-import org.australis.cluster.ingest.state.StreamSpan;
-import org.australis.cluster.ingest.StreamState;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * On the primary, logs empty segments for paused streams, so that queries do not wait for them. A paused stream follows
  * the median of the active ones: a few that are down do not hold it back, and a few with a fast clock do not make it
@@ -49,7 +50,9 @@ public final class PauseFiller {
         return activeStreams.isEmpty()
                 ? state.getLatestTime()
                 : findMedian(activeStreams.stream()
-                        .mapToLong(index -> Math.min(state.getLatestTime(), state.getStream(index).getCoverage().getLastBoundary())));
+                        .mapToLong(index -> Math.min(
+                                state.getLatestTime(),
+                                state.getStream(index).getCoverage().getLastBoundary())));
     }
 
     static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time) {
@@ -74,7 +77,8 @@ public final class PauseFiller {
     }
 
     private boolean hasResponsiveSource() {
-        List<? extends PartitionView.StreamView> views = member.getStore().getView().getStreams();
+        List<? extends PartitionView.StreamView> views =
+                member.getStore().getView().getStreams();
         return member.getStore().getCommitted().findStreams(StreamState.ACTIVE).stream()
                 .anyMatch(index -> views.get(index).isSourceResponsive());
     }
@@ -85,7 +89,11 @@ public final class PauseFiller {
             PartitionId id = entry.id();
             if (!id.equals(ownId) && pendingPartitions.add(id)) {
                 Futures.addCallbacks(
-                        caller.call(id, StreamMethods.DESCRIBE, new StreamMethods.DescribeRequest(id, false), REMOTE_TIMEOUT_NANOS),
+                        caller.call(
+                                id,
+                                StreamMethods.DESCRIBE,
+                                new StreamMethods.DescribeRequest(id, false),
+                                REMOTE_TIMEOUT_NANOS),
                         description -> {
                             pendingPartitions.remove(id);
                             remoteFrontiers.put(id, description.activeFrontier());
@@ -101,7 +109,8 @@ public final class PauseFiller {
 
     /** Returns the upper median of the finite times, or BEGINNING. */
     private static long findMedian(LongStream times) {
-        long[] sorted = times.filter(time -> time != Timestamps.BEGINNING).sorted().toArray();
+        long[] sorted =
+                times.filter(time -> time != Timestamps.BEGINNING).sorted().toArray();
         return sorted.length == 0 ? Timestamps.BEGINNING : sorted[sorted.length / 2];
     }
 }

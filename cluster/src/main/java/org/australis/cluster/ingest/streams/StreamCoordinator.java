@@ -1,26 +1,27 @@
 package org.australis.cluster.ingest.streams;
 
 import java.util.ArrayList;
-import org.australis.core.AustralisException;
 import java.util.BitSet;
-import org.australis.protocol.admin.ClusterStatus;
-import java.util.concurrent.CompletableFuture;
-import org.australis.cluster.ingest.state.Coverage;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.ingest.NewStream;
+import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.replication.Member;
-import org.australis.cluster.ingest.NewStream;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import org.australis.cluster.ingest.state.PartitionState;
-import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.replication.Primary;
+import org.australis.cluster.ingest.state.Coverage;
+import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.state.StreamProgress;
 import org.australis.cluster.ingest.state.StreamSpan;
-import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus;
+import org.jspecify.annotations.Nullable;
+
 /** Serves {@link StreamMethods} on one member. */
 public final class StreamCoordinator {
     private final Member member;
@@ -37,7 +38,9 @@ public final class StreamCoordinator {
             throw createUnavailableError("the node has no copy");
         }
         List<ClusterStatus.StreamStatus> statuses = new ArrayList<>();
-        for (int index = 0; request.includeStreams() && index < committed.getStreams().size(); index++) {
+        for (int index = 0;
+                request.includeStreams() && index < committed.getStreams().size();
+                index++) {
             StreamProgress stream = committed.getStream(index);
             TableEntry.Stream definition = stream.getDefinition();
             statuses.add(new ClusterStatus.StreamStatus(
@@ -65,7 +68,11 @@ public final class StreamCoordinator {
         PartitionState.Fence fence = Objects.requireNonNull(findFence(request.membershipVersion()));
         List<TableEntry.Stream> streams = store.getColumns().getStreams();
         StreamMethods.FenceResult result = new StreamMethods.FenceResult(
-                fence.time(), streams, fence.closedStreams().stream().mapToObj(index -> streams.get(index).name()).toList());
+                fence.time(),
+                streams,
+                fence.closedStreams().stream()
+                        .mapToObj(index -> streams.get(index).name())
+                        .toList());
         return primary.awaitCommit().thenApply(_ -> result);
     }
 
@@ -73,7 +80,8 @@ public final class StreamCoordinator {
         Primary primary = getPrimary();
         PartitionState logged = store.getLogged();
         if (request.streams().stream().anyMatch(stream -> logged.findStreamIndex(stream.name()) >= 0)) {
-            List<TableEntry.Stream> existing = request.streams().stream().map(this::getCreatedStream).toList();
+            List<TableEntry.Stream> existing =
+                    request.streams().stream().map(this::getCreatedStream).toList();
             return primary.awaitCommit().thenApply(_ -> new StreamMethods.CreateResult(existing));
         }
         long minStart = findStreams(request.siblings()).stream()
@@ -83,7 +91,8 @@ public final class StreamCoordinator {
             return CompletableFuture.completedFuture(new StreamMethods.CreateResult(List.of()));
         }
         List<TableEntry.Stream> created = request.streams().stream()
-                .map(stream -> StreamDefinitions.resolveStream(stream, minStart, logged.getLatestTime(), request.membershipVersion()))
+                .map(stream -> StreamDefinitions.resolveStream(
+                        stream, minStart, logged.getLatestTime(), request.membershipVersion()))
                 .toList();
         primary.append(new LogEntry.StreamCreation(created));
         return primary.awaitCommit().thenApply(_ -> new StreamMethods.CreateResult(created));
@@ -140,10 +149,12 @@ public final class StreamCoordinator {
     /** Returns the stream that an earlier attempt of the same request has created. */
     private TableEntry.Stream getCreatedStream(NewStream stream) {
         int index = store.getLogged().findStreamIndex(stream.name());
-        if (index < 0 || !store.getLogged().getStream(index).getDefinition().site().equals(stream.site())) {
+        if (index < 0
+                || !store.getLogged().getStream(index).getDefinition().site().equals(stream.site())) {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
-                    "another statement is creating streams of the same names in " + member.getEntry().id());
+                    "another statement is creating streams of the same names in "
+                            + member.getEntry().id());
         }
         return store.getLogged().getStream(index).getDefinition();
     }

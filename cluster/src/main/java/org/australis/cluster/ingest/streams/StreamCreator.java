@@ -1,29 +1,30 @@
 package org.australis.cluster.ingest.streams;
 
-import org.australis.core.AustralisException;
-import org.australis.cluster.catalog.Catalog;
-import org.australis.cluster.catalog.CatalogSnapshot;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
 import java.util.HashSet;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.ingest.NewStream;
+import org.australis.cluster.ingest.replication.Probes;
+import org.australis.cluster.ingest.replication.ReplicaSetPlanner;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
-import org.australis.cluster.ingest.replication.Probes;
 import org.australis.cluster.metadata.QueryEntry;
-import org.australis.cluster.placement.RegionTopology;
-import org.australis.cluster.ingest.replication.ReplicaSetPlanner;
 import org.australis.cluster.metadata.SchemaEntry;
-import java.util.Set;
 import org.australis.cluster.metadata.TableEntry;
-import org.australis.protocol.source.Term;
+import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.cluster.catalog.Transaction;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.Term;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Adds streams to a table, at boundaries that no consumer can have passed. There are three ways:
  *
@@ -95,24 +96,28 @@ public final class StreamCreator {
         StreamDefinitions.checkNewStreams(endpoint.config(), table, streams);
         TableReaders readers = TableReaders.find(snapshot, table.definition());
         if (readers.queries().isEmpty()) {
-            return planPartitions(snapshot).thenCompose(partitions -> createWithoutReaders(snapshot, table, partitions));
+            return planPartitions(snapshot)
+                    .thenCompose(partitions -> createWithoutReaders(snapshot, table, partitions));
         }
         return createBesideSiblings(table, readers).thenCompose(created -> {
             loggedStreams = created;
             return created.isEmpty()
-                    ? planPartitions(snapshot).thenCompose(partitions -> createAtFence(snapshot, table, readers, partitions))
+                    ? planPartitions(snapshot)
+                            .thenCompose(partitions -> createAtFence(snapshot, table, readers, partitions))
                     : registerLoggedStreams();
         });
     }
 
     private CompletableFuture<List<TableEntry.Stream>> createWithoutReaders(
             CatalogSnapshot snapshot, TableEntry table, List<PartitionEntry> newPartitions) {
-        return caller.describePartitions(PartitionCaller.listPartitions(snapshot, tableName), false, PROBE_TIMEOUT_NANOS)
+        return caller.describePartitions(
+                        PartitionCaller.listPartitions(snapshot, tableName), false, PROBE_TIMEOUT_NANOS)
                 .thenCompose(descriptions -> {
                     long latestTime = descriptions.stream()
                             .mapToLong(StreamMethods.Description::latestTime)
                             .reduce(Timestamps.BEGINNING, Math::max);
-                    List<TableEntry.Stream> created = resolveStreams(Timestamps.BEGINNING, latestTime, table.membershipVersion());
+                    List<TableEntry.Stream> created =
+                            resolveStreams(Timestamps.BEGINNING, latestTime, table.membershipVersion());
                     Transaction transaction = StreamDefinitions.createTableUpdate(
                             snapshot, table, table.membershipVersion(), StreamDefinitions.mergeStreams(table, created));
                     return submitCreation(snapshot, transaction, newPartitions, created);
@@ -121,8 +126,11 @@ public final class StreamCreator {
 
     private CompletableFuture<List<TableEntry.Stream>> createBesideSiblings(TableEntry table, TableReaders readers) {
         String region = streams.getFirst().region();
-        List<TableEntry.Stream> candidates = table.streams().stream().filter(stream -> stream.region().equals(region)).toList();
-        if (candidates.isEmpty() || streams.stream().anyMatch(stream -> !stream.region().equals(region))) {
+        List<TableEntry.Stream> candidates = table.streams().stream()
+                .filter(stream -> stream.region().equals(region))
+                .toList();
+        if (candidates.isEmpty()
+                || streams.stream().anyMatch(stream -> !stream.region().equals(region))) {
             return CompletableFuture.completedFuture(List.of());
         }
         PartitionId id = new PartitionId(tableName, region);
@@ -164,9 +172,14 @@ public final class StreamCreator {
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         Futures.addCallbacks(
-                                catalog.submit(StreamDefinitions.createTableUpdate(snapshot, table, version, table.streams())),
+                                catalog.submit(
+                                        StreamDefinitions.createTableUpdate(snapshot, table, version, table.streams())),
                                 _ -> {},
-                                cause -> LOG.warn("Cannot resolve fence {} of table {}: {}", version, tableName, cause.getMessage()));
+                                cause -> LOG.warn(
+                                        "Cannot resolve fence {} of table {}: {}",
+                                        version,
+                                        tableName,
+                                        cause.getMessage()));
                     }
                 });
     }
@@ -183,10 +196,15 @@ public final class StreamCreator {
         TableEntry fencedTable = new TableEntry(
                 table.definition(),
                 version,
-                StreamDefinitions.mergeStreams(table, fences.stream().flatMap(fence -> fence.streams().stream()).toList()));
+                StreamDefinitions.mergeStreams(
+                        table,
+                        fences.stream()
+                                .flatMap(fence -> fence.streams().stream())
+                                .toList()));
         StreamDefinitions.checkNewStreams(endpoint.config(), fencedTable, streams);
         List<TableEntry.Stream> created = resolveStreams(time, time, version);
-        Set<String> closedNames = fences.stream().flatMap(fence -> fence.closedStreams().stream()).collect(Collectors.toSet());
+        Set<String> closedNames =
+                fences.stream().flatMap(fence -> fence.closedStreams().stream()).collect(Collectors.toSet());
         return endpoint.scheduler()
                 .offload(() -> readers.finishClosedScans(fencedTable.streams(), closedNames, table.membershipVersion()))
                 .thenCompose(changedQueries -> {
@@ -201,10 +219,14 @@ public final class StreamCreator {
     }
 
     private CompletableFuture<List<TableEntry.Stream>> submitCreation(
-            CatalogSnapshot snapshot, Transaction transaction, List<PartitionEntry> newPartitions, List<TableEntry.Stream> created) {
+            CatalogSnapshot snapshot,
+            Transaction transaction,
+            List<PartitionEntry> newPartitions,
+            List<TableEntry.Stream> created) {
         transaction.requireUnchanged(snapshot, SchemaEntry.KIND, SchemaEntry.NAME);
         for (PartitionEntry entry : newPartitions) {
-            transaction.requireUnchanged(snapshot, PartitionEntry.KIND, entry.id().toString());
+            transaction.requireUnchanged(
+                    snapshot, PartitionEntry.KIND, entry.id().toString());
             transaction.put(PartitionEntry.KIND, entry.id().toString(), entry);
         }
         return catalog.submit(transaction).thenApply(applied -> applied ? created : List.of());
@@ -227,8 +249,14 @@ public final class StreamCreator {
         if (ids.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        List<String> candidates = ids.stream().flatMap(id -> planner.listCandidates(id.region(), false).stream()).toList();
-        return Probes.probeNodes(endpoint.rpc(), candidates, new Probes.Request(ids.getFirst(), null, Term.NONE), PROBE_TIMEOUT_NANOS)
+        List<String> candidates = ids.stream()
+                .flatMap(id -> planner.listCandidates(id.region(), false).stream())
+                .toList();
+        return Probes.probeNodes(
+                        endpoint.rpc(),
+                        candidates,
+                        new Probes.Request(ids.getFirst(), null, Term.NONE),
+                        PROBE_TIMEOUT_NANOS)
                 .thenApply(statuses -> ids.stream()
                         .map(id -> planner.planFirstEntry(id, statuses.keySet()))
                         .toList());

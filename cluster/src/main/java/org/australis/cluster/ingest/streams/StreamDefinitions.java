@@ -1,23 +1,24 @@
 package org.australis.cluster.ingest.streams;
 
 import java.util.ArrayList;
-import org.australis.core.AustralisException;
-import org.australis.cluster.catalog.CatalogSnapshot;
-import org.australis.core.config.ClusterConfig;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.australis.cluster.ingest.NewStream;
 import java.util.Set;
-import org.australis.cluster.ingest.store.StreamColumns;
-import org.australis.cluster.ingest.log.StreamSets;
-import org.australis.core.schema.TableDefinition;
-import org.australis.cluster.metadata.TableEntry;
-import org.australis.core.time.Timestamps;
+import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.ingest.NewStream;
+import org.australis.cluster.ingest.log.StreamSets;
+import org.australis.cluster.ingest.store.StreamColumns;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
+
 /** Checks and resolves the definitions of new streams. */
 final class StreamDefinitions {
     private static final int MAX_NAME_LENGTH = 256;
@@ -38,9 +39,12 @@ final class StreamDefinitions {
         Map<String, Integer> countsByRegion = new HashMap<>();
         for (int index = 0; index < allStreams.size(); index++) {
             TableEntry.Stream stream = allStreams.get(index);
-            int firstIndex = table.definition().streamColumn() < 0 ? index : columns.findStreamIndex(columns.getStreamValues(), index);
+            int firstIndex = table.definition().streamColumn() < 0
+                    ? index
+                    : columns.findStreamIndex(columns.getStreamValues(), index);
             if (!names.add(stream.name()) || firstIndex != index) {
-                throw createDuplicateError(table.definition().name(), allStreams.get(firstIndex).name());
+                throw createDuplicateError(
+                        table.definition().name(), allStreams.get(firstIndex).name());
             }
             String siteRegion = regionsBySite.computeIfAbsent(stream.site(), _ -> stream.region());
             if (!stream.site().isEmpty() && !siteRegion.equals(stream.region())) {
@@ -50,7 +54,8 @@ final class StreamDefinitions {
             if (countsByRegion.merge(stream.region(), 1, Integer::sum) > StreamSets.MAX_STREAM_COUNT) {
                 throw new AustralisException(
                         AustralisException.Code.LIMIT_EXCEEDED,
-                        "a table may have at most " + StreamSets.MAX_STREAM_COUNT + " streams in region " + stream.region());
+                        "a table may have at most " + StreamSets.MAX_STREAM_COUNT + " streams in region "
+                                + stream.region());
             }
         }
     }
@@ -64,8 +69,9 @@ final class StreamDefinitions {
     static TableEntry.Stream resolveStream(NewStream stream, long minStart, long latestTime, long membershipVersion) {
         long start = stream.start() == null ? latestTime : stream.start();
         if (stream.start() != null && start != Timestamps.BEGINNING && start < minStart) {
-            throw AustralisException.invalid("stream '" + stream.name() + "' cannot start at " + Timestamps.format(start)
-                    + ": queries may have stable output up to " + Timestamps.format(minStart));
+            throw AustralisException.invalid(
+                    "stream '" + stream.name() + "' cannot start at " + Timestamps.format(start)
+                            + ": queries may have stable output up to " + Timestamps.format(minStart));
         }
         return new TableEntry.Stream(
                 stream.name(), stream.site(), stream.region(), Math.max(start, minStart), membershipVersion);
@@ -95,15 +101,18 @@ final class StreamDefinitions {
     }
 
     private static void checkStream(TableDefinition table, List<String> regions, NewStream stream) {
-        if (stream.name().isEmpty() || Math.max(stream.name().length(), stream.site().length()) > MAX_NAME_LENGTH) {
+        if (stream.name().isEmpty()
+                || Math.max(stream.name().length(), stream.site().length()) > MAX_NAME_LENGTH) {
             throw AustralisException.invalid("stream " + Values.quoteText(stream.name())
                     + " must have a name, and its name and site at most " + MAX_NAME_LENGTH + " characters");
         }
         if (!regions.contains(stream.region())) {
-            throw AustralisException.invalid(
-                    "stream '" + stream.name() + "' is in the unknown region '" + stream.region() + "'; expected one of " + regions);
+            throw AustralisException.invalid("stream '" + stream.name() + "' is in the unknown region '"
+                    + stream.region() + "'; expected one of " + regions);
         }
-        if (stream.site().isEmpty() && table.siteColumn() >= 0 && !table.schema().getType(table.siteColumn()).nullable()) {
+        if (stream.site().isEmpty()
+                && table.siteColumn() >= 0
+                && !table.schema().getType(table.siteColumn()).nullable()) {
             throw AustralisException.invalid("stream '" + stream.name() + "' needs a site, because column '"
                     + table.schema().getField(table.siteColumn()).name() + "' is NOT NULL");
         }

@@ -1,13 +1,14 @@
 package org.australis.cluster.ingest.streams;
 
-import org.australis.protocol.admin.ClusterStatus;
 import java.util.List;
 import org.australis.cluster.ingest.NewStream;
-import org.jspecify.annotations.Nullable;
-import org.australis.cluster.metadata.PartitionId;
-import org.australis.protocol.rpc.RpcMethod;
 import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.rpc.RpcMethod;
+import org.jspecify.annotations.Nullable;
+
 /** The calls to the members of a partition. All are idempotent, and fail with UNAVAILABLE on the wrong member. */
 public final class StreamMethods {
     /** Any member answers. */
@@ -56,5 +57,6 @@ public final class StreamMethods {
     public record CreateResult(List<TableEntry.Stream> streams) {}
 
     /** Changes the state of streams. With no state, it only waits until their creation is committed. */
-    public record StateRequest(PartitionId id, List<String> streams, @Nullable StreamState state) {}
+    public record StateRequest(
+            PartitionId id, List<String> streams, @Nullable StreamState state) {}
 }

@@ -1,16 +1,17 @@
 package org.australis.cluster.ingest.streams;
 
 import java.util.ArrayList;
-import org.australis.cluster.catalog.CatalogSnapshot;
 import java.util.List;
-import org.australis.cluster.ingest.NewStream;
-import java.util.function.Predicate;
-import org.australis.cluster.metadata.QueryEntry;
-import org.australis.engine.plan.QueryPlan;
 import java.util.Set;
-import org.australis.engine.StreamMatcher;
-import org.australis.core.schema.TableDefinition;
+import java.util.function.Predicate;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.ingest.NewStream;
+import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.schema.TableDefinition;
+import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.QueryPlan;
+
 /** The running scans of a table. The methods are pure and may be slow, so they are offloaded from the event loop. */
 record TableReaders(TableDefinition table, List<QueryEntry> queries) {
     static TableReaders find(CatalogSnapshot snapshot, TableDefinition table) {
@@ -18,7 +19,8 @@ record TableReaders(TableDefinition table, List<QueryEntry> queries) {
                 table,
                 snapshot.list(QueryEntry.KIND).stream()
                         .filter(query -> !query.dropped()
-                                && query.plan().scans().stream().anyMatch(scan -> scan.table().equals(table.name())))
+                                && query.plan().scans().stream()
+                                        .anyMatch(scan -> scan.table().equals(table.name())))
                         .toList());
     }
 
@@ -42,7 +44,8 @@ record TableReaders(TableDefinition table, List<QueryEntry> queries) {
      * Returns the changed entries of the queries that have a scan whose streams are all closed. Such a scan may have
      * ended, so it ignores the streams of versions after {@code membershipVersion}.
      */
-    List<QueryEntry> finishClosedScans(List<TableEntry.Stream> streams, Set<String> closedNames, long membershipVersion) {
+    List<QueryEntry> finishClosedScans(
+            List<TableEntry.Stream> streams, Set<String> closedNames, long membershipVersion) {
         List<QueryEntry> changedQueries = new ArrayList<>();
         for (QueryEntry query : queries) {
             List<QueryEntry.ScanAssignment> assignments = new ArrayList<>(query.scans());
@@ -50,7 +53,8 @@ record TableReaders(TableDefinition table, List<QueryEntry> queries) {
                 QueryEntry.ScanAssignment assignment = assignments.get(index);
                 if (assignment.lastMembershipVersion() == Long.MAX_VALUE
                         && isClosed(query.plan().scans().get(index), streams, closedNames)) {
-                    assignments.set(index, new QueryEntry.ScanAssignment(assignment.deadlineNanos(), membershipVersion));
+                    assignments.set(
+                            index, new QueryEntry.ScanAssignment(assignment.deadlineNanos(), membershipVersion));
                 }
             }
             if (!assignments.equals(query.scans())) {
@@ -66,7 +70,11 @@ record TableReaders(TableDefinition table, List<QueryEntry> queries) {
         }
         StreamMatcher matcher = StreamMatcher.compile(table, scan.streamPredicate());
         Predicate<TableEntry.Stream> matches = stream -> matcher.matches(stream.name(), stream.site());
-        return streams.stream().filter(stream -> closedNames.contains(stream.name())).anyMatch(matches)
-                && streams.stream().filter(stream -> !closedNames.contains(stream.name())).noneMatch(matches);
+        return streams.stream()
+                        .filter(stream -> closedNames.contains(stream.name()))
+                        .anyMatch(matches)
+                && streams.stream()
+                        .filter(stream -> !closedNames.contains(stream.name()))
+                        .noneMatch(matches);
     }
 }
