@@ -28,8 +28,8 @@ contiguous.
 ## Measurements
 
 The set-up is that of `expression-code-generation.md`, with 30 s of traffic that includes one storm. Each join gets the
-filtered rows of all regions in one partition, for the member of its family with the lowest thresholds and the longest
-interval. Cells are nanoseconds per input row, both sides counted, in three JVM runs.
+filtered rows of all regions in one partition, with the lowest `snr` threshold and the longest interval of its
+family. Cells are nanoseconds per input row, both sides counted, in three JVM runs.
 
 | Join | Input rows/s | Peak state | Boundary every 50 ms | Every 1 s |
 |---|---|---|---|---|

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -18,6 +19,7 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
+import org.australis.engine.Projection;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,42 @@ class GeneratedCodeTest {
                 .isNotSameAs(getKernel(createCondition(ScalarFunction.LESS, otherColumn, 20)));
         assertThat(getKernel(createCondition(ScalarFunction.IN, INT_COLUMN, 1, 2)))
                 .isSameAs(getKernel(createCondition(ScalarFunction.IN, INT_COLUMN, 5, 7, 9, 11)));
+    }
+
+    /** A projection has no declination band, so it is the reference. The operands include NULL, NaN and infinities. */
+    @Test
+    void declinationBandDoesNotChangeTheSelectedRows() {
+        int selectedCount = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            RandomExpressions random = new RandomExpressions(seed);
+            Supplier<Expression> operand = () -> random.drawExpression(DataType.DOUBLE, 0);
+            Expression separation = createCall(
+                    ScalarFunction.ANGULAR_SEPARATION,
+                    DataType.DOUBLE,
+                    operand.get(),
+                    operand.get(),
+                    operand.get(),
+                    operand.get());
+            Expression predicate = seed % 2 == 0
+                    ? createCondition(ScalarFunction.LESS_OR_EQUAL, separation, operand.get())
+                    : createCondition(ScalarFunction.GREATER, operand.get(), separation);
+            Batch batch = random.drawBatch(200, true);
+            int[] results = Projection.compile(List.of(predicate))
+                    .evaluate(batch)
+                    .batch()
+                    .getInts(0);
+            int[] rows = new int[200];
+            int count = CompiledCondition.compilePredicate(predicate)
+                    .createFilter(new ErrorCounter())
+                    .selectRows(batch, 0, 200, rows);
+            assertThat(Arrays.copyOf(rows, count))
+                    .as("seed %d: %s", seed, predicate)
+                    .isEqualTo(IntStream.range(0, 200)
+                            .filter(row -> results[row] != 0)
+                            .toArray());
+            selectedCount += count;
+        }
+        assertThat(selectedCount).isGreaterThan(1000);
     }
 
     @Test
