@@ -81,3 +81,27 @@ compiler generates the plain variant of each.
   vector in `Batch`, which every operator would have to read.
 - A selective filter costs 0.4 to 1.1 ns per row, or 7 to 20 GB/s of one column. SIMD or one scan of `snr` for all queries
   would be the next step. Neither was tried.
+
+## All 200 queries
+
+    java -XX:+UseSerialGC -Xms2g -Xmx2g -Xmn80m -cp <lab and its dependencies> \
+        org.australis.lab.operator.QueryBenchmark
+
+This runs the planner's output for 30 s of traffic with seed 1: scans and stages, one replica, one thread, no I/O. The cells
+are milliseconds of CPU per second of traffic, in three passes of one JVM. The first pass includes the warm-up.
+
+| Family | Queries | CPU |
+|---|---|---|
+| `sky_hotspot` | 30 | 422, 411, 410 |
+| `beam_health` | 20 | 267, 251, 250 |
+| `site_cluster` | 24 | 91, 86, 86 |
+| `brightest` | 15 | 84, 80, 79 |
+| `transient_alert` | 30 | 62, 58, 56 |
+| `pair_coincidence` | 40 | 42, 39, 38 |
+| `rfi_veto` | 15 | 26, 25, 24 |
+| `cone_coincidence` | 16 | 19, 18, 17 |
+| `counterpart` | 5 | 5.5, 4.9, 4.8 |
+| `burst_session` | 5 | 5.1, 3.7, 3.3 |
+| Total | 200 | 1,024, 977, 968 |
+
+The four join families take 9% of the total, filters included. The two large aggregation families take 68%.

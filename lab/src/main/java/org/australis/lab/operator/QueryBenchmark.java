@@ -92,6 +92,10 @@ public final class QueryBenchmark {
                 run.cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
             }
         }
+        // Closing the input emits the open windows, so that the row counts equal those of a batch query.
+        for (Run run : runs) {
+            run.outputRowCount += run.execution.advance(Timestamps.END).rowCount();
+        }
         return runs;
     }
 
