@@ -23,7 +23,6 @@ final class CsvWriter implements Flushable {
     CsvWriter(Writer output) throws IOException {
         generator = new CsvFactory()
                 .enable(CsvGenerator.Feature.STRICT_CHECK_FOR_QUOTING)
-                .enable(CsvGenerator.Feature.ALWAYS_QUOTE_EMPTY_STRINGS)
                 .createGenerator(output);
     }
 
@@ -40,8 +39,8 @@ final class CsvWriter implements Flushable {
     void writeRecord(List<? extends @Nullable String> fields) throws IOException {
         generator.writeStartArray();
         for (String field : fields) {
-            if (field == null) {
-                generator.writeRawValue("");
+            if (field == null || field.isEmpty()) {
+                generator.writeRawValue(field == null ? "" : "\"\"");
             } else {
                 generator.writeString(FORMULA.matcher(field).lookingAt() ? "'" + field : field);
             }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.protocol.admin.ClusterStatus;
@@ -74,6 +75,12 @@ final class StatusPrinter {
                 output,
                 List.of("TABLE", "REGION", "SITE", "STREAMS", "STATE", "COMMITTED", "LIVE"),
                 groups.values().stream().map(StatusPrinter::formatStreams).toList());
+        for (StreamStatus stream : streams) {
+            if (!stream.abandonedSpans().isEmpty()) {
+                output.println("Stream '" + stream.name() + "' of " + stream.table() + " has abandoned spans: "
+                        + stream.abandonedSpans().stream().map(Span::toString).collect(Collectors.joining(", ")));
+            }
+        }
     }
 
     private void printQueries(List<QueryStatus> queries) {

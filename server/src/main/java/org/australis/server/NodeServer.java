@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.australis.client.AustralisClient;
+import org.australis.client.source.SourceSender;
 import org.australis.client.subscriber.QuerySubscription;
 import org.australis.cluster.ClusterNode;
 import org.australis.cluster.metadata.TableEntry;
@@ -87,6 +88,7 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private static ClusterNode startClusterNode(Endpoint endpoint) {
+        SourceSender.deleteSpools(endpoint.storage());
         QuerySubscription.deleteSpools(endpoint.storage());
         ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
         node.start();

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.core.wire.Json;
@@ -60,6 +61,14 @@ public final class StatusJsonWriter {
         generator.writeStringField("state", stream.state());
         JsonFields.writeTimestamp(generator, "committed_frontier", stream.committedFrontier());
         JsonFields.writeTimestamp(generator, "live_frontier", stream.liveFrontier());
+        generator.writeArrayFieldStart("abandoned_spans");
+        for (Span span : stream.abandonedSpans()) {
+            generator.writeStartObject();
+            JsonFields.writeTimestamp(generator, "from", span.from());
+            JsonFields.writeTimestamp(generator, "to", span.to());
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
         generator.writeEndObject();
     }
 

@@ -14,6 +14,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.io.Scheduler;
+import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SourceSender {
     private static final Logger LOG = LoggerFactory.getLogger(SourceSender.class);
+    private static final String SPOOL_ROOT = "spool";
     private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
     private static final long DESCRIBE_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
     /** Without a primary for this long, the members that the sender knows may all have been replaced. */
@@ -59,9 +61,15 @@ public final class SourceSender {
         admin = new AdminClient(endpoint);
         spool = new Spool(
                 endpoint.storage(),
-                "spool/" + Long.toHexString(endpoint.environment().random().nextLong()));
+                SPOOL_ROOT + "/"
+                        + Long.toHexString(endpoint.environment().random().nextLong()));
         pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         describeTable();
+    }
+
+    /** Deletes the spools that the senders of a crashed process have left. Call it before the first sender is created. */
+    public static void deleteSpools(Storage storage) {
+        storage.delete(SPOOL_ROOT);
     }
 
     /**

@@ -1,0 +1,209 @@
+package org.australis.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.australis.core.wire.Json;
+import org.australis.runtime.ClusterDirectory;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class HttpApiTest {
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+    private static final String FIRST_SEGMENT = """
+            {"segments": [{"stream": "7", "from": null, "to": "2027-01-01T00:00:01Z", "rows": [
+              {"ts": "2027-01-01T00:00:00.250Z", "snr": 14.2}, {"ts": "2027-01-01T00:00:00.500Z", "snr": 3}]}]}""";
+    private static final String LAST_SEGMENT = """
+            {"segments": [{"stream": "7", "from": "2027-01-01T00:00:01Z", "to": null, "rows": [
+              {"ts": "2027-01-01T00:00:01.250Z", "snr": 20}]}]}""";
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    @Timeout(120)
+    static void startCluster(@TempDir Path directory) {
+        cluster = new TestCluster(directory, 3);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void ingestsAtOneNodeAndStreamsEventsFromAnother() throws Exception {
+        createTableAndQuery("a");
+        assertThat(post("/v1/tables/a/segments", FIRST_SEGMENT).body())
+                .isEqualTo("{\"segment_count\":1,\"row_count\":2}");
+        assertThat(post("/v1/tables/A/segments", LAST_SEGMENT).statusCode()).isEqualTo(200);
+
+        List<JsonNode> events = parseLines(
+                send(createRequest("n2", "/v1/queries/a_bright/events")).body());
+        assertThat(listStableValues(events))
+                .containsExactly("{\"stream_id\":7,\"snr\":14.2}", "{\"stream_id\":7,\"snr\":20.0}");
+        assertThat(events.getLast().get("to").isNull()).isTrue();
+
+        String resumed = send(createRequest("n1", "/v1/queries/a_bright/events?from=2027-01-01T01:00:01+01:00"))
+                .body();
+        assertThat(listStableValues(parseLines(resumed))).containsExactly("{\"stream_id\":7,\"snr\":20.0}");
+    }
+
+    @Test
+    void streamsServerSentEventsAndResumesAtTheLastEventId() throws Exception {
+        createTableAndQuery("b");
+        post("/v1/tables/b/segments", FIRST_SEGMENT);
+        post("/v1/tables/b/segments", LAST_SEGMENT);
+
+        HttpResponse<String> response = send(createRequest("n1", "/v1/queries/b_bright/events?from=2020-01-01")
+                .header("Accept", "text/event-stream")
+                .header("Last-Event-ID", "2027-01-01T00:00:01Z"));
+        assertThat(response.headers().firstValue("content-type")).contains("text/event-stream");
+        assertThat(response.body())
+                .contains("id: end\ndata: {\"type\":\"stable\"", "20.0")
+                .doesNotContain("14.2")
+                .endsWith("}\n\n");
+    }
+
+    @Test
+    void acknowledgesAnIdenticalResendAndRefusesOtherContent() throws Exception {
+        createTableAndQuery("c");
+        HttpResponse<String> invalid = post("/v1/tables/c/segments", FIRST_SEGMENT.replace("3}", "\"loud\"}"));
+        assertThat(invalid.statusCode()).isEqualTo(400);
+        assertThat(invalid.body()).contains("segments[0].rows[1], column 'snr'");
+
+        assertThat(post("/v1/tables/c/segments", FIRST_SEGMENT).statusCode()).isEqualTo(200);
+        assertThat(post("/v1/tables/c/segments", FIRST_SEGMENT).statusCode()).isEqualTo(200);
+        assertThat(post("/v1/tables/c/segments", FIRST_SEGMENT.replace("14.2", "15"))
+                        .statusCode())
+                .isEqualTo(409);
+        assertThat(post("/v1/tables/c/segments", FIRST_SEGMENT.replace("\"7\"", "\"8\""))
+                        .statusCode())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void aSilentQuerySendsStatusEventsAndAPurgedOneEndsWithAnError() throws Exception {
+        createTableAndQuery("d");
+        try (Stream<String> lines = HTTP.send(
+                        createRequest("n0", "/v1/queries/d_bright/events").build(), HttpResponse.BodyHandlers.ofLines())
+                .body()) {
+            Iterator<String> events = lines.iterator();
+            assertThat(List.of(events.next(), events.next())).allMatch(line -> line.startsWith("{\"type\":\"status\""));
+
+            post("/v1/sql", "DROP QUERY d_bright PURGE");
+            List<String> remaining = new ArrayList<>();
+            events.forEachRemaining(remaining::add);
+            assertThat(remaining.getLast()).startsWith("{\"type\":\"error\"");
+        }
+    }
+
+    @Test
+    void loadsAReferenceTable() throws Exception {
+        post("/v1/sql", "CREATE REFERENCE TABLE known (cell INT NOT NULL, name VARCHAR)");
+        String rows = "{\"rows\": [{\"cell\": 1, \"name\": \"Vela\"}, {\"cell\": 2}]}";
+        assertThat(post("/v1/tables/known/rows", rows).body()).isEqualTo("{\"row_count\":2}");
+        assertThat(post("/v1/tables/known/rows", rows.replace("Vela", "Crab")).statusCode())
+                .isEqualTo(409);
+        assertThat(post("/v1/tables/known/segments", FIRST_SEGMENT).body()).contains("is a reference table");
+    }
+
+    @Test
+    void reportsStatusAndMetrics() throws Exception {
+        createTableAndQuery("e");
+        post("/v1/tables/e/segments", FIRST_SEGMENT);
+
+        JsonNode status =
+                Json.MAPPER.readTree(send(createRequest("n1", "/v1/status")).body());
+        assertThat(status.get("nodes").findValuesAsText("name")).containsExactly("n0", "n1", "n2");
+        assertThat(status.get("nodes").findValuesAsText("url")).hasSize(3);
+        assertThat(status.get("streams").findValuesAsText("committed_frontier")).contains("2027-01-01T00:00:01Z");
+
+        JsonNode queries = Json.MAPPER
+                .readTree(
+                        send(createRequest("n1", "/v1/queries/e_bright/status")).body())
+                .get("queries");
+        assertThat(queries.findValuesAsText("max_delay")).containsExactly("3s");
+        String replica = queries.findValuesAsText("node").getFirst();
+        assertThat(send(createRequest(replica, "/metrics")).body())
+                .contains("# TYPE australis_event_loop_busy_seconds_total counter", "query=\"e_bright\"");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            GET  | /v2/status                       |          | 404 | unknown path
+            GET  | /v1/sql                          |          | 405 | expected POST
+            POST | /v1/sql                          | SHOW FOO | 400 | line 1
+            POST | /v1/tables/absent/segments       | {}       | 404 | absent
+            GET  | /v1/queries/absent/events        |          | 404 | absent
+            GET  | /v1/queries/q/events?from=monday |          | 400 | parameter 'from': 'monday'
+            GET  | /v1/queries/q/events?form=2027   |          | 400 | unknown query parameter 'form'
+            """)
+    void refusesABadRequest(String method, String path, String body, int expectedStatus, String expectedMessage)
+            throws Exception {
+        HttpResponse<String> response = send(createRequest("n0", path)
+                .method(method, HttpRequest.BodyPublishers.ofString(body == null ? "" : body)));
+        assertThat(response.statusCode()).isEqualTo(expectedStatus);
+        assertThat(Json.MAPPER.readTree(response.body()).get("message").asText())
+                .contains(expectedMessage);
+    }
+
+    private static void createTableAndQuery(String table) throws Exception {
+        HttpResponse<String> response = post("/v1/sql", """
+                CREATE TABLE $ (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, snr DOUBLE)
+                  WITH (time_column = 'ts', stream_column = 'stream_id');
+                CREATE STREAM '7' INTO $ WITH (region = 'r01');
+                CREATE QUERY $_bright AS SELECT stream_id, snr FROM $ WHERE snr > 10;
+                """.replace("$", table));
+        assertThat(Json.MAPPER.readTree(response.body()).path("results"))
+                .as(response.body())
+                .hasSize(3);
+    }
+
+    private static List<JsonNode> parseLines(String body) {
+        return body.lines()
+                .map(line -> Json.decode(line.getBytes(StandardCharsets.UTF_8), JsonNode.class))
+                .toList();
+    }
+
+    private static List<String> listStableValues(List<JsonNode> events) {
+        return events.stream()
+                .filter(event -> event.get("type").asText().equals("stable"))
+                .flatMap(event -> event.findValues("values").stream())
+                .map(JsonNode::toString)
+                .toList();
+    }
+
+    private static HttpResponse<String> post(String path, String body) throws Exception {
+        return send(createRequest("n0", path).POST(HttpRequest.BodyPublishers.ofString(body)));
+    }
+
+    private static HttpRequest.Builder createRequest(String node, String path) {
+        ClusterDirectory directory = cluster.getDirectory();
+        return HttpRequest.newBuilder(
+                        URI.create(directory.readConfig().getNode(node).url() + path))
+                .header("Authorization", "Bearer " + directory.readToken());
+    }
+
+    private static HttpResponse<String> send(HttpRequest.Builder request) throws Exception {
+        return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+}
