@@ -14,7 +14,9 @@ import picocli.CommandLine.ScopeType;
         description = "Replicated continuous SQL that answers through failures and corrects itself.",
         footer = "%nIn a checkout, './australis test' runs every check that CI runs.",
         subcommands = {
+            RunCommand.class,
             SqlCommand.class,
+            IngestCommand.class,
             SubscribeCommand.class,
             StatusCommand.class,
             InitCommand.class,

@@ -1,0 +1,30 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.Arrays;
+
+/** The outcome of a command that ran in this JVM. */
+record CommandResult(int exitCode, String output, String errors) {
+    static CommandResult runCommand(Object... arguments) {
+        StringWriter output = new StringWriter();
+        StringWriter errors = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errors))
+                .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+        return new CommandResult(exitCode, output.toString(), errors.toString());
+    }
+
+    CommandResult assertSuccess() {
+        assertThat(exitCode).as(errors).isZero();
+        return this;
+    }
+
+    void assertFailure(String... expectedTexts) {
+        assertThat(exitCode).as(errors).isNotZero();
+        assertThat(errors).contains(expectedTexts);
+    }
+}

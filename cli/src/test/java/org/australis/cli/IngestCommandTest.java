@@ -1,0 +1,179 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.australis.client.AustralisClient;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.server.NodeServer;
+import org.australis.testkit.LoopbackPorts;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The ingest command, against a node in this JVM. Each test has its own table. */
+@Timeout(120)
+class IngestCommandTest {
+    @TempDir
+    static Path directory;
+
+    private static NodeServer node;
+
+    @BeforeAll
+    static void startNode() throws IOException {
+        runCommand(
+                        "init",
+                        "--nodes-per-region",
+                        1,
+                        "--first-port",
+                        LoopbackPorts.findFreePorts(2).getFirst())
+                .assertSuccess();
+        node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
+    }
+
+    @AfterAll
+    static void stopNode() {
+        node.close();
+    }
+
+    @Test
+    void laterFilesContinueTheStreamsAndRepeatedFilesChangeNothing() throws IOException {
+        createTable("continued", 1, 2);
+        Path first = writeFile("3,1,30", "1,2,10", "2,1,20", "2,1,20");
+        Path second = writeFile("9,2,90", "7,1,70");
+        for (Path file : List.of(first, first, second, first)) {
+            runCommand("ingest", "continued", file).assertSuccess();
+        }
+        runCommand("ingest", "continued", second, first, "--close").assertSuccess();
+        runCommand("ingest", "continued", second, first, "--close").assertSuccess();
+        assertThat(readRecord("continued")).isEqualTo("2,12,10 1,11,20 1,11,20 1,11,30 1,11,70 2,12,90");
+    }
+
+    @Test
+    void aRerunCompletesAnInterruptedIngestButOtherContentAddsNothing() throws IOException {
+        createTable("resumed", 1);
+        runCommand("ingest", "resumed", writeFile("1,1,10", "2,1,20")).assertSuccess();
+        runCommand("ingest", "resumed", writeFile("1,1,11", "2,1,20", "3,1,31"), "--close")
+                .assertFailure("Committed spans cannot change");
+        runCommand("ingest", "resumed", writeFile("1,1,10", "2,1,20", "3,1,30"), "--close")
+                .assertSuccess();
+        assertThat(readRecord("resumed")).isEqualTo("1,11,10 1,11,20 1,11,30");
+    }
+
+    @Test
+    void standardInputIsReorderedAndALateRowIsReported() throws IOException {
+        createTable("reordered", 1);
+        String text = formatRows("5,1,50", "3,1,30", "6,1,60", "3,1,31", "4,1,40");
+        runWithInput(text, "ingest", "reordered", "--max-disorder", "2s")
+                .assertFailure("standard input, line 5, column 'ts': the row is late");
+        Path rejects = directory.resolve("late.jsonl");
+        runWithInput(
+                        text,
+                        "ingest",
+                        "reordered",
+                        "--max-disorder",
+                        "2s",
+                        "--on-error",
+                        "skip",
+                        "--rejects",
+                        rejects,
+                        "--close")
+                .assertSuccess();
+        assertThat(rejects).content().hasLineCount(1).contains("\"line\":5");
+        assertThat(readRecord("reordered")).isEqualTo("1,11,30 1,11,40 1,11,50 1,11,60");
+    }
+
+    @Test
+    void rowsAreRoutedOnlyToExistingAndListedStreams() throws IOException {
+        createTable("routed", 1, 2);
+        runCommand("ingest", "routed", writeFile("1,1,10", "2,3,20"))
+                .assertFailure("line 3, column 'id': stream '3' is not a stream");
+        runCommand("ingest", "routed", writeFile("1,2,10"), "--stream", 1)
+                .assertFailure("stream '2' is not listed in --stream");
+        runCommand("ingest", "routed", writeFile("1,,10")).assertFailure("the row names no stream");
+        runCommand("ingest", "absent", writeFile()).assertFailure("absent");
+        runCommand("ingest", "routed", writeFile("1,,10"), "--stream", 2).assertSuccess();
+        runCommand("ingest", "routed", writeFile(), "--stream", 1, "--stream", 2, "--close")
+                .assertSuccess();
+        assertThat(readRecord("routed")).isEqualTo("2,12,10");
+    }
+
+    @Test
+    void aPacedReplayTakesEventTimeAndSendsBoundariesThroughQuietPeriods() throws IOException {
+        createTable("paced", 1);
+        Path file = writeFile("1,1,10", "9,1,90");
+        long startNanos = System.nanoTime();
+        CompletableFuture<CommandResult> ingest =
+                CompletableFuture.supplyAsync(() -> runCommand("ingest", "paced", file, "--speed", 2, "--close"));
+        Set<Long> frontiers = new HashSet<>();
+        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01")) {
+            while (!ingest.isDone()) {
+                client.getStatus().streams().stream()
+                        .filter(stream -> stream.table().equals("paced"))
+                        .forEach(stream -> frontiers.add(stream.committedFrontier()));
+            }
+        }
+        ingest.join().assertSuccess();
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(4));
+        assertThat(frontiers).hasSizeGreaterThan(5);
+        assertThat(readRecord("paced")).isEqualTo("1,11,10 1,11,90");
+    }
+
+    /** Stream N has site 10 + N. */
+    private static void createTable(String name, int... streams) {
+        String sql = "CREATE TABLE " + name + " (ts TIMESTAMP(6), id INT NOT NULL, site INT NOT NULL, n INT)"
+                + " WITH (stream_column = 'id', site_column = 'site');"
+                + Arrays.stream(streams)
+                        .mapToObj(
+                                id -> "CREATE STREAM '" + id + "' INTO " + name + " WITH (site = '" + (10 + id) + "');")
+                        .collect(Collectors.joining())
+                + "CREATE QUERY " + name + "_rows WITH (replicas = 1) AS SELECT id, site, n FROM " + name;
+        runCommand("sql", "-e", sql).assertSuccess();
+    }
+
+    private static String readRecord(String table) {
+        CommandResult result = runCommand("subscribe", table + "_rows", "--stable-only", "--format", "csv");
+        return result.assertSuccess().output().lines().skip(1).collect(Collectors.joining(" "));
+    }
+
+    /** Each row is "second,id,n". */
+    private static String formatRows(String... rows) {
+        return Arrays.stream(rows)
+                .map(row -> "2027-01-01 00:00:0" + row + "\n")
+                .collect(Collectors.joining("", "ts,id,n\n", ""));
+    }
+
+    private static Path writeFile(String... rows) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "input", ".csv"), formatRows(rows));
+    }
+
+    private static CommandResult runWithInput(String text, Object... arguments) {
+        InputStream standardInput = System.in;
+        System.setIn(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+        try {
+            return runCommand(arguments);
+        } finally {
+            System.setIn(standardInput);
+        }
+    }
+
+    private static CommandResult runCommand(Object... arguments) {
+        return CommandResult.runCommand(Stream.concat(Arrays.stream(arguments), Stream.of("--cluster", directory))
+                .toArray());
+    }
+}

@@ -1,0 +1,22 @@
+package org.australis.connectors.ingest;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How input is sent.
+ *
+ * @param layoutOptions overrides of the table's delimiter, columns, null, comment and set options
+ * @param streams the streams that the input covers, or empty for those that its rows name
+ * @param unbounded whether rows are sent before the input ends. Otherwise it is read whole and sorted.
+ * @param maxDisorderNanos how far a row of unbounded input may be behind the latest row before it
+ * @param speed event time per wall-clock time, or infinity to send as fast as the cluster acknowledges
+ * @param close whether to close the streams at the end
+ */
+public record IngestOptions(
+        Map<String, String> layoutOptions,
+        List<String> streams,
+        boolean unbounded,
+        long maxDisorderNanos,
+        double speed,
+        boolean close) {}

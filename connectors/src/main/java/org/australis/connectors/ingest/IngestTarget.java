@@ -1,0 +1,149 @@
+package org.australis.connectors.ingest;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.australis.client.AustralisClient;
+import org.australis.client.Source;
+import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.TableDefinition;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.admin.AdminMethods.TableDescription;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The table and streams that an ingest writes to. Its calls are repeated for as long as the cluster is unavailable. */
+final class IngestTarget {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+    private final AustralisClient client;
+    private final Consumer<String> messages;
+    private final TableDescription description;
+    private final Map<Object, StreamDescription> streamsByValue = new LinkedHashMap<>();
+    private final Map<String, StreamStatus> statuses = new HashMap<>();
+
+    IngestTarget(AustralisClient client, String table, Consumer<String> messages) throws InterruptedException {
+        this.client = client;
+        this.messages = messages;
+        description = retryCall(() -> client.describeTable(table));
+        description
+                .streams()
+                .forEach(stream ->
+                        streamsByValue.put(StreamAssigner.convertStreamName(getTable(), stream.name()), stream));
+    }
+
+    TableDefinition getTable() {
+        return description.definition();
+    }
+
+    int getStreamCount() {
+        return streamsByValue.size();
+    }
+
+    /** Returns the stream that has {@code value} in the stream column. */
+    StreamDescription getStream(@Nullable Object value) {
+        StreamDescription stream = streamsByValue.get(value);
+        if (stream == null) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND, "stream '" + value + "' " + describeUnknownStream());
+        }
+        return stream;
+    }
+
+    /** Returns the named streams. Without names, it returns the table's only stream, or none if the rows must tell. */
+    List<StreamDescription> selectStreams(List<String> names) {
+        if (streamsByValue.isEmpty()) {
+            throw AustralisException.invalid("table '" + getTable().name() + "' has no streams; " + describeCreation());
+        }
+        List<StreamDescription> streams = names.isEmpty() && streamsByValue.size() == 1
+                ? description.streams()
+                : names.stream()
+                        .map(name -> getStream(StreamAssigner.convertStreamName(getTable(), name)))
+                        .distinct()
+                        .toList();
+        if (getTable().streamColumn() < 0 && streams.size() != 1) {
+            throw AustralisException.invalid("table '" + getTable().name() + "' has " + streamsByValue.size()
+                    + " streams and no stream_column; name one stream with --stream");
+        }
+        return streams;
+    }
+
+    /** Returns an assigner that accepts the rows of {@code selectedStreams}, or of any stream if that is empty. */
+    StreamAssigner createAssigner(List<StreamDescription> selectedStreams) {
+        List<StreamDescription> streams = selectedStreams.isEmpty() ? description.streams() : selectedStreams;
+        return new StreamAssigner(
+                getTable(),
+                streams,
+                streams.size() == 1 ? streams.getFirst() : null,
+                streams.size() == streamsByValue.size() ? describeUnknownStream() : "is not listed in --stream");
+    }
+
+    /** Returns the end of the prefix of a stream that was committed before this ingest first sent to it. */
+    long fetchCommittedFrontier(StreamDescription stream) throws InterruptedException {
+        StreamStatus known = statuses.get(stream.name());
+        StreamStatus status = known != null ? known : retryCall(() -> fetchStatus(stream));
+        if (status.state().equals("paused")) {
+            throw AustralisException.invalid("stream '" + stream.name() + "' is paused; first run ALTER STREAM '"
+                    + stream.name() + "' INTO " + getTable().name() + " RESUME");
+        }
+        return Math.max(stream.start(), status.committedFrontier());
+    }
+
+    void loadReferenceTable(Batch rows) throws InterruptedException {
+        retryCall(() -> {
+            client.loadReferenceTable(getTable().name(), rows);
+            return rows;
+        });
+    }
+
+    Source openSource(long maxUnacknowledgedBytes) throws InterruptedException {
+        return retryCall(() -> client.openSource(getTable().name(), maxUnacknowledgedBytes));
+    }
+
+    private StreamStatus fetchStatus(StreamDescription stream) {
+        client.getStatus().streams().stream()
+                .filter(status -> status.table().equals(getTable().name())
+                        && !status.state().equals("unknown"))
+                .forEach(status -> statuses.put(status.name(), status));
+        StreamStatus status = statuses.get(stream.name());
+        if (status == null) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "no ingest member of stream '" + stream.name() + "' in region " + stream.region() + " answers");
+        }
+        return status;
+    }
+
+    private <T> T retryCall(Supplier<T> call) throws InterruptedException {
+        String reportedCause = null;
+        while (true) {
+            try {
+                return call.get();
+            } catch (AustralisException exception) {
+                if (exception.code() != AustralisException.Code.UNAVAILABLE) {
+                    throw exception;
+                }
+                if (!Objects.equals(reportedCause, exception.getMessage())) {
+                    reportedCause = exception.getMessage();
+                    messages.accept(reportedCause + "; retrying");
+                }
+                Thread.sleep(RETRY_DELAY);
+            }
+        }
+    }
+
+    private String describeUnknownStream() {
+        return "is not a stream of table '" + getTable().name() + "'; " + describeCreation();
+    }
+
+    private String describeCreation() {
+        return "create it with CREATE STREAM 'NAME' INTO " + getTable().name() + " WITH (region = 'REGION')";
+    }
+}

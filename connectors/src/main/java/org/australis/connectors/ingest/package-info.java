@@ -1,0 +1,2 @@
+/** Sends files and standard input to a cluster: reordering, boundaries, pacing and resumption. */
+package org.australis.connectors.ingest;

@@ -1,0 +1,71 @@
+package org.australis.connectors.input;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
+
+/** CSV and similar text. An empty field is NULL. Records without any value, and repeats of the header, hold no row. */
+final class DelimitedFormat implements RecordFormat {
+    private final Delimiter delimiter;
+    private final FieldNames names;
+    private final int requiredFieldCount;
+    private final int firstNamedField;
+
+    DelimitedFormat(Delimiter delimiter, List<String> fieldNames) {
+        this.delimiter = delimiter;
+        names = new FieldNames(fieldNames);
+        requiredFieldCount = countFieldsUpToLastValue(fieldNames);
+        firstNamedField = IntStream.range(0, fieldNames.size())
+                .filter(index -> names.findIndex(fieldNames.get(index)) >= 0)
+                .findFirst()
+                .orElse(0);
+    }
+
+    @Override
+    public FieldNames getFieldNames() {
+        return names;
+    }
+
+    @Override
+    public @Nullable String @Nullable [] parseFields(String text) {
+        List<String> fields = delimiter.splitFields(text);
+        int valueCount = countFieldsUpToLastValue(fields);
+        if (valueCount == 0) {
+            return null;
+        }
+        if (fields.size() < requiredFieldCount || valueCount > names.size()) {
+            throw AustralisException.invalid("the row has " + fields.size() + " fields separated by " + delimiter
+                    + "; expected " + requiredFieldCount);
+        }
+        if (isHeader(fields)) {
+            return null;
+        }
+        @Nullable String[] values = new String[names.size()];
+        for (int index = 0; index < valueCount; index++) {
+            values[index] = fields.get(index).isEmpty() ? null : fields.get(index);
+        }
+        return values;
+    }
+
+    @Override
+    public boolean hasOpenQuote(String line) {
+        return delimiter.hasOpenQuote(line);
+    }
+
+    private boolean isHeader(List<String> fields) {
+        return fields.get(firstNamedField).equalsIgnoreCase(names.getName(firstNamedField))
+                && IntStream.range(0, requiredFieldCount)
+                        .allMatch(index -> names.getName(index).equals(FieldNames.SKIPPED)
+                                || fields.get(index).equalsIgnoreCase(names.getName(index)));
+    }
+
+    /** Spreadsheets pad rows with empty fields. */
+    private static int countFieldsUpToLastValue(List<String> fields) {
+        int count = fields.size();
+        while (count > 0 && fields.get(count - 1).isEmpty()) {
+            count--;
+        }
+        return count;
+    }
+}

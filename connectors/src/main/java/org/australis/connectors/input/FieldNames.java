@@ -1,0 +1,98 @@
+package org.australis.connectors.input;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
+import org.australis.sql.syntax.SqlText;
+
+/** The names of the fields of an input. A name matches whatever its letter case, with spaces or hyphens for underscores. */
+final class FieldNames {
+    /** The name of a field that is not read. */
+    static final String SKIPPED = "_";
+
+    private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\h_-]+");
+    private static final Pattern NON_IDENTIFIER = Pattern.compile("[^\\p{L}\\p{N}_]+");
+
+    private final List<String> names;
+    private final Map<String, Integer> indexes = new HashMap<>();
+    private final Set<String> repeatedNames = new HashSet<>();
+
+    FieldNames(List<String> names) {
+        this.names = names;
+        for (int index = 0; index < names.size(); index++) {
+            String name = normalizeName(names.get(index));
+            if (!name.isEmpty() && indexes.putIfAbsent(name, index) != null) {
+                repeatedNames.add(name);
+            }
+        }
+    }
+
+    /** Returns the empty string for a field that has no name or is skipped. */
+    static String normalizeName(String name) {
+        return String.join(
+                "_",
+                WORD_SEPARATORS
+                        .splitAsStream(name.toLowerCase(Locale.ROOT))
+                        .filter(word -> !word.isEmpty())
+                        .toList());
+    }
+
+    int size() {
+        return names.size();
+    }
+
+    String getName(int index) {
+        return names.get(index);
+    }
+
+    /** Returns the index of the first field with this name, or -1. */
+    int findIndex(String name) {
+        return indexes.getOrDefault(normalizeName(name), -1);
+    }
+
+    boolean isRepeated(String name) {
+        return repeatedNames.contains(normalizeName(name));
+    }
+
+    /** Returns the columns that have neither a field nor an assignment, and do not get their value from the stream. */
+    List<String> listMissingColumns(TableDefinition table, InputLayout layout) {
+        return IntStream.range(0, table.schema().size())
+                .filter(column -> column != table.streamColumn() && column != table.siteColumn())
+                .mapToObj(column -> table.schema().getField(column).name())
+                .filter(name -> !layout.isAssigned(name) && findIndex(name) < 0)
+                .toList();
+    }
+
+    /** Returns the fields that a column or a word of a {@code set} expression names. */
+    List<String> listUsedFields(TableDefinition table, InputLayout layout) {
+        FieldNames usedNames = new FieldNames(Stream.concat(
+                        table.schema().fields().stream().map(Field::name).filter(name -> !layout.isAssigned(name)),
+                        layout.assignments().values().stream().flatMap(FieldNames::listWords))
+                .toList());
+        return names.stream().filter(name -> usedNames.findIndex(name) >= 0).toList();
+    }
+
+    /** The parts between quote characters include every quoted identifier. */
+    private static Stream<String> listWords(SqlText expression) {
+        return Stream.concat(
+                NON_IDENTIFIER.splitAsStream(expression.text()),
+                Arrays.stream(expression.text().split("[\"`]")));
+    }
+
+    @Override
+    public String toString() {
+        return names.stream().limit(20).map(Values::quoteText).collect(Collectors.joining(", "))
+                + (names.size() > 20 ? ", ..." : "");
+    }
+}

@@ -1,0 +1,122 @@
+package org.australis.connectors.input;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the start of an input and determines its format. The header is the first line that names every required column,
+ * and its delimiter is the one under which it does. It may be a comment, if no ordinary header follows.
+ */
+final class HeaderReader {
+    private static final int MAX_TITLE_LINE_COUNT = 100;
+
+    private final Input input;
+    private final TableDefinition table;
+    private final InputLayout layout;
+    private final List<Delimiter> delimiters;
+    private final List<TextRecord> titleLines = new ArrayList<>();
+    private @Nullable Candidate closestCandidate;
+
+    private record Candidate(
+            long lineNumber, DelimitedFormat format, int usedFieldCount, List<String> missingColumns) {}
+
+    HeaderReader(Input input, TableDefinition table, InputLayout layout) {
+        this.input = input;
+        this.table = table;
+        this.layout = layout;
+        delimiters = layout.delimiter() == null ? Delimiter.CANDIDATES : List.of(layout.delimiter());
+    }
+
+    /** Returns the format and leaves {@code lines} at the first record, or returns null if the input has no content. */
+    @Nullable
+    RecordFormat readFormat(LineReader lines) throws IOException {
+        DelimitedFormat commentedHeader = null;
+        for (TextRecord line; titleLines.size() < MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null; ) {
+            String text = line.text().strip();
+            if (text.isEmpty()) {
+                continue;
+            }
+            String prefix = layout.isComment(text) ? layout.commentPrefix() : text.startsWith("#") ? "#" : null;
+            if (!layout.isComment(text) && text.startsWith("{") && titleLines.isEmpty()) {
+                lines.unreadLine(line);
+                return new JsonLinesFormat(table, layout, text);
+            }
+            if (!layout.fieldNames().isEmpty()) {
+                if (!layout.isComment(text) && !text.matches("[,;|\\s]*")) {
+                    lines.unreadLine(line);
+                    return new DelimitedFormat(selectDelimiter(line.text()), layout.fieldNames());
+                }
+            } else if (prefix != null) {
+                DelimitedFormat header = parseHeader(line.lineNumber(), text.substring(prefix.length()));
+                commentedHeader = header != null ? header : commentedHeader;
+            } else {
+                DelimitedFormat header = parseHeader(line.lineNumber(), line.text());
+                if (header != null) {
+                    return header;
+                }
+                if (commentedHeader != null) {
+                    lines.unreadLine(line);
+                    return commentedHeader;
+                }
+                titleLines.add(line);
+            }
+        }
+        if (commentedHeader == null && !titleLines.isEmpty()) {
+            throw createMissingHeaderError();
+        }
+        return commentedHeader;
+    }
+
+    /** Returns the lines above the header, apart from comments. */
+    List<TextRecord> getTitleLines() {
+        return titleLines;
+    }
+
+    /** Without a header, the delimiter is the one that yields a field per name, or else the most fields. */
+    private Delimiter selectDelimiter(String line) {
+        return delimiters.stream()
+                .min(Comparator.comparingInt(
+                        delimiter -> Math.abs(delimiter.splitFieldsIfValid(line).size()
+                                - layout.fieldNames().size())))
+                .orElseThrow();
+    }
+
+    private @Nullable DelimitedFormat parseHeader(long lineNumber, String text) {
+        Candidate best = null;
+        for (Delimiter delimiter : delimiters) {
+            DelimitedFormat format = new DelimitedFormat(delimiter, delimiter.splitFieldsIfValid(text));
+            FieldNames names = format.getFieldNames();
+            int usedFieldCount = names.listUsedFields(table, layout).size();
+            if (usedFieldCount > (best == null ? 0 : best.usedFieldCount())) {
+                best = new Candidate(lineNumber, format, usedFieldCount, names.listMissingColumns(table, layout));
+            }
+        }
+        if (best != null && (closestCandidate == null || best.usedFieldCount() > closestCandidate.usedFieldCount())) {
+            closestCandidate = best;
+        }
+        return best != null && best.missingColumns().isEmpty() ? best.format() : null;
+    }
+
+    private AustralisException createMissingHeaderError() {
+        if (closestCandidate != null) {
+            return input.createError(
+                    closestCandidate.lineNumber(),
+                    "the header has no field for column '" + String.join("', '", closestCandidate.missingColumns())
+                            + "' of table '" + table.name() + "'; its fields are "
+                            + closestCandidate.format().getFieldNames()
+                            + ". Rename the field, or assign the column with the set option");
+        }
+        TextRecord first = titleLines.getFirst();
+        String cause = "expected a JSON object, or a header that names the columns of table '" + table.name()
+                + "', but found " + Values.quoteText(first.text())
+                + "; describe another layout with the columns and delimiter options";
+        boolean isUtf8 = first.validUtf8() && first.text().indexOf('\0') < 0;
+        return input.createError(first.lineNumber(), isUtf8 ? cause : TextRecord.ENCODING_CAUSE);
+    }
+}

@@ -1,0 +1,133 @@
+package org.australis.connectors.input;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.time.Timestamps;
+
+/** Holds rows that arrive in any order, and releases them span by span. Rows within a span are in no particular order. */
+public final class RowSorter {
+    /** What all sorters of a process may hold together: half of the heap. */
+    public static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 2;
+
+    private final PriorityQueue<SortedRun> runs = new PriorityQueue<>(Comparator.comparingLong(SortedRun::getNextTime));
+    private final long maxBytes;
+    private long heldBytes;
+    private long addedRowCount;
+    private long rowsEnd = Timestamps.BEGINNING;
+
+    /** All remaining rows before {@code to}. */
+    public record Release(Batch rows, long to) {}
+
+    /** Rows in time order, of which those from {@code nextRow} on remain. */
+    private static final class SortedRun {
+        final Batch rows;
+        final long rowBytes;
+        int firstRow;
+        int nextRow;
+
+        SortedRun(Batch rows) {
+            this.rows = rows;
+            rowBytes = rows.estimateBytes() / rows.rowCount();
+        }
+
+        long getNextTime() {
+            return rows.times()[nextRow];
+        }
+    }
+
+    public RowSorter(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** Adds rows, none of which may be before the end of the last release. */
+    public void addRows(Batch rows) {
+        if (rows.isEmpty()) {
+            return;
+        }
+        SortedRun run = new SortedRun(sortByTime(rows));
+        heldBytes += run.rowBytes * rows.rowCount();
+        if (heldBytes > maxBytes) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "sorting the input takes more than " + (maxBytes >> 20) + " MiB; raise -Xmx in"
+                            + " AUSTRALIS_JAVA_OPTIONS, or ingest it in time order from standard input");
+        }
+        addedRowCount += rows.rowCount();
+        rowsEnd = Math.max(rowsEnd, run.rows.times()[rows.rowCount() - 1] + 1);
+        runs.add(run);
+    }
+
+    public long getAddedRowCount() {
+        return addedRowCount;
+    }
+
+    public long getHeldBytes() {
+        return heldBytes;
+    }
+
+    /** Returns the time of the earliest remaining row, or {@code Timestamps.END}. */
+    public long getNextTime() {
+        return runs.isEmpty() ? Timestamps.END : runs.element().getNextTime();
+    }
+
+    /** Returns the nanosecond after the latest row ever added, or {@code Timestamps.BEGINNING}. */
+    public long getRowsEnd() {
+        return rowsEnd;
+    }
+
+    /**
+     * Removes the rows before {@code limit}, or before an earlier time if they exceed about {@code targetBytes}. Rows with
+     * equal times stay together.
+     */
+    public Release releaseRows(long limit, long targetBytes) {
+        List<SortedRun> advancedRuns = new ArrayList<>();
+        long releasedBytes = 0;
+        int rowCount = 0;
+        long to = limit;
+        while (getNextTime() < to) {
+            SortedRun run = runs.remove();
+            if (run.nextRow == run.firstRow) {
+                advancedRuns.add(run);
+            }
+            long otherRunsTime = getNextTime();
+            do {
+                releasedBytes += run.rowBytes;
+                to = releasedBytes >= targetBytes ? run.getNextTime() + 1 : to;
+                run.nextRow++;
+                rowCount++;
+            } while (run.nextRow < run.rows.rowCount() && run.getNextTime() < to && run.getNextTime() <= otherRunsTime);
+            if (run.nextRow < run.rows.rowCount()) {
+                runs.add(run);
+            }
+        }
+        heldBytes -= releasedBytes;
+        return new Release(rowCount == 0 ? Batch.EMPTY : copyReleasedRows(advancedRuns, rowCount), to);
+    }
+
+    private static Batch copyReleasedRows(List<SortedRun> advancedRuns, int rowCount) {
+        Batch template = advancedRuns.getFirst().rows;
+        BatchBuilder builder = new BatchBuilder(template, rowCount);
+        for (SortedRun run : advancedRuns) {
+            builder.appendRange(run.rows, run.firstRow, run.nextRow - run.firstRow);
+            run.firstRow = run.nextRow;
+        }
+        return builder.buildWithTimeColumn(template.findTimeColumn());
+    }
+
+    private static Batch sortByTime(Batch rows) {
+        long[] times = rows.times();
+        if (IntStream.range(1, rows.rowCount()).allMatch(row -> times[row - 1] <= times[row])) {
+            return rows;
+        }
+        int[] order = IntStream.range(0, rows.rowCount()).toArray();
+        IntArrays.mergeSort(order, (left, right) -> Long.compare(times[left], times[right]));
+        return rows.gather(order, order.length);
+    }
+}

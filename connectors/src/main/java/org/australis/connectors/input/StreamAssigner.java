@@ -1,0 +1,103 @@
+package org.australis.connectors.input;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Values;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the stream of each row, checks the row against it, and fills in the stream and site columns. Thread-safe. */
+public final class StreamAssigner {
+    private final TableDefinition table;
+    private final Map<Object, KnownStream> streamsByValue = new HashMap<>();
+    private final @Nullable KnownStream defaultStream;
+    private final @Nullable String unknownStreamCause;
+
+    private record KnownStream(
+            String name, Object value, @Nullable Object site, long start) {}
+
+    /**
+     * @param defaultStream the stream of the rows that name none
+     * @param unknownStreamCause why a row of any other stream is rejected, or null to accept such rows
+     */
+    public StreamAssigner(
+            TableDefinition table,
+            List<StreamDescription> streams,
+            @Nullable StreamDescription defaultStream,
+            @Nullable String unknownStreamCause) {
+        this.table = table;
+        this.defaultStream = defaultStream == null ? null : convertStream(defaultStream);
+        this.unknownStreamCause = unknownStreamCause;
+        streams.stream().map(this::convertStream).forEach(stream -> streamsByValue.put(stream.value(), stream));
+    }
+
+    /** Returns the assigner of a reference table, which has no streams. */
+    public static StreamAssigner createEmpty(TableDefinition table) {
+        return new StreamAssigner(table, List.of(), null, null);
+    }
+
+    /** Returns the value that the rows of a stream have in the stream column, or its name if there is no such column. */
+    public static Object convertStreamName(TableDefinition table, String name) {
+        return convertText(table, table.streamColumn(), name, name);
+    }
+
+    /** Completes the converted values of a row, or throws {@link ColumnException}. */
+    void assignStream(@Nullable Object[] values, long time) {
+        Object value = table.streamColumn() < 0 ? null : values[table.streamColumn()];
+        KnownStream stream = value == null ? defaultStream : streamsByValue.get(value);
+        if (stream == null) {
+            if (value == null && table.streamColumn() >= 0) {
+                throw new ColumnException(table.streamColumn(), "the row names no stream, and there is no default one");
+            }
+            if (value != null && unknownStreamCause != null) {
+                throw new ColumnException(
+                        table.streamColumn(),
+                        "stream " + Values.quoteText(value.toString()) + " " + unknownStreamCause);
+            }
+            return;
+        }
+        if (time < stream.start()) {
+            throw new ColumnException(
+                    table.timeColumn(),
+                    Timestamps.format(time) + " is before the start of stream '" + stream.name() + "', "
+                            + Timestamps.format(stream.start()));
+        }
+        if (table.streamColumn() >= 0) {
+            values[table.streamColumn()] = stream.value();
+        }
+        if (table.siteColumn() >= 0 && stream.site() != null) {
+            Object site = values[table.siteColumn()];
+            if (site != null && !site.equals(stream.site())) {
+                throw new ColumnException(
+                        table.siteColumn(),
+                        "the row has site " + Values.quoteText(site.toString()) + ", but stream '" + stream.name()
+                                + "' has site '" + stream.site() + "'");
+            }
+            values[table.siteColumn()] = stream.site();
+        }
+    }
+
+    private KnownStream convertStream(StreamDescription stream) {
+        return new KnownStream(
+                stream.name(),
+                convertStreamName(table, stream.name()),
+                stream.site().isEmpty() ? null : convertText(table, table.siteColumn(), stream.site(), stream.name()),
+                stream.start());
+    }
+
+    private static Object convertText(TableDefinition table, int column, String text, String streamName) {
+        try {
+            return column < 0
+                    ? text
+                    : Objects.requireNonNull(Values.convertObject(table.schema().getType(column), text));
+        } catch (AustralisException exception) {
+            throw AustralisException.invalid("stream '" + streamName + "', column '"
+                    + table.schema().getField(column).name() + "': " + exception.getMessage());
+        }
+    }
+}
