@@ -59,3 +59,9 @@ sooner. A delta is computed from entry versions, so voters keep no history. Idle
 
 A description first asks the leader for its version, for at most 1 s. Confirming only `NOT_FOUND` was not enough: a table
 exists before its new stream does, and a query name can be reused.
+
+## Scripts
+
+On 36 real processes, on a shared machine with a load average near 80, the 200 Sky Watch queries were committed in under
+11 s, but the client reported a failure. Event loops stalled for up to 4.8 s right after the commit, and the session
+timed out. Resending is not safe, so a script now has an id, and the client asks the same node for its outcome.

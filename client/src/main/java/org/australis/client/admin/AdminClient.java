@@ -16,13 +16,12 @@ import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.AdminMethods.NameRequest;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.admin.AdminMethods.ReferenceRows;
-import org.australis.protocol.admin.AdminMethods.SqlRequest;
 import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.admin.HedgedCall;
-import org.australis.protocol.admin.MonitoredCall;
+import org.australis.protocol.admin.RemoteScript;
 import org.australis.protocol.rpc.RpcMethod;
 
 /**
@@ -31,7 +30,8 @@ import org.australis.protocol.rpc.RpcMethod;
  */
 public final class AdminClient {
     private static final long TIMEOUT_NANOS = 15 * Timestamps.SECOND;
-    private static final long ATTEMPT_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+    private static final long ATTEMPT_TIMEOUT_NANOS = 6 * Timestamps.SECOND;
+    private static final long LOAD_TIMEOUT_NANOS = 120 * Timestamps.SECOND;
     private static final long HEDGE_DELAY_NANOS = 150 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
@@ -44,16 +44,15 @@ public final class AdminClient {
 
     /** Runs statements. They are sent once: after UNAVAILABLE, any prefix of them may have taken effect. */
     public CompletableFuture<SqlResponse> executeSql(String sql) {
-        return selectNode()
-                .thenCompose(
-                        node -> MonitoredCall.start(endpoint, node, AdminMethods.EXECUTE_SQL, new SqlRequest(sql)));
+        return selectNode().thenCompose(node -> RemoteScript.execute(endpoint, node, AdminMethods.EXECUTE_SQL, sql));
     }
 
     /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */
     public CompletableFuture<SqlResponse> loadReferenceTable(String table, Batch rows) {
         ReferenceRows request = new ReferenceRows(table, BatchCodec.encode(rows));
         return selectNode()
-                .thenCompose(node -> MonitoredCall.start(endpoint, node, AdminMethods.LOAD_REFERENCE_TABLE, request));
+                .thenCompose(node ->
+                        endpoint.rpc().call(node, AdminMethods.LOAD_REFERENCE_TABLE, request, LOAD_TIMEOUT_NANOS));
     }
 
     public CompletableFuture<TableDescription> describeTable(String table) {

@@ -22,7 +22,7 @@ import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.HedgedCall;
-import org.australis.protocol.admin.MonitoredCall;
+import org.australis.protocol.admin.RemoteScript;
 import org.australis.protocol.rpc.Rpc;
 import org.australis.protocol.rpc.RpcMethod;
 import org.australis.sql.statement.Statement;
@@ -55,8 +55,16 @@ public final class AdminService {
         rpc.register(
                 AdminMethods.PING,
                 ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(catalog.isAvailable())));
-        rpc.register(AdminMethods.EXECUTE_SQL, this::executeSql);
-        rpc.register(COORDINATE_SQL, request -> parseScript(request).thenCompose(scriptRunner::runScript));
+        RecentScripts scripts = new RecentScripts(endpoint.scheduler());
+        rpc.register(
+                AdminMethods.GET_SCRIPT_OUTCOME,
+                request -> CompletableFuture.completedFuture(scripts.getOutcome(request.requestId())));
+        rpc.register(
+                AdminMethods.EXECUTE_SQL, request -> scripts.trackScript(request.requestId(), executeSql(request)));
+        rpc.register(
+                COORDINATE_SQL,
+                request -> scripts.trackScript(
+                        request.requestId(), parseScript(request).thenCompose(scriptRunner::runScript)));
         rpc.register(AdminMethods.DESCRIBE_TABLE, this::describeTable);
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
         rpc.register(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
@@ -69,7 +77,7 @@ public final class AdminService {
                         : selectCoordinator()
                                 .thenCompose(coordinator -> coordinator.equals(endpoint.name())
                                         ? scriptRunner.runScript(statements)
-                                        : MonitoredCall.start(endpoint, coordinator, COORDINATE_SQL, request)));
+                                        : RemoteScript.execute(endpoint, coordinator, COORDINATE_SQL, request.sql())));
     }
 
     private CompletableFuture<List<Statement>> parseScript(SqlRequest request) {

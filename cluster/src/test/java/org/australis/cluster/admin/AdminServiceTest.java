@@ -110,6 +110,20 @@ class AdminServiceTest {
     }
 
     @Test
+    void scriptSucceedsOnceWhenItsNodesArePausedForSeconds() {
+        cluster.world.runFor(5 * SECOND);
+        CompletableFuture<AdminMethods.SqlResponse> response = cluster.client.executeSql(CREATE_TABLE);
+        cluster.world.runFor(120 * Timestamps.MILLISECOND);
+        for (List<String> nodes : List.of(List.of("r01-n01"), List.of("r12-n01", "r12-n02"))) {
+            assertThat(response).isNotDone();
+            nodes.forEach(node -> cluster.world.getProcess(node).pause());
+            cluster.world.runFor(8 * SECOND);
+            nodes.forEach(node -> cluster.world.getProcess(node).resume());
+        }
+        assertThat(cluster.await(response).results().getFirst().message()).isEqualTo("created table events");
+    }
+
+    @Test
     void referenceTableIsValidatedAndLoadedOnce() {
         cluster.executeSql("CREATE REFERENCE TABLE known (dm DOUBLE NOT NULL);" + CREATE_TABLE);
         assertErrorCode(() -> loadRows("events", 1), Code.INVALID);

@@ -1,7 +1,9 @@
 package org.australis.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.protocol.rpc.RpcMethod;
@@ -23,6 +25,9 @@ public final class AdminMethods {
     public static final RpcMethod<NameRequest, ClusterStatus> GET_STATUS =
             new RpcMethod<>("get_status", NameRequest.class, ClusterStatus.class);
 
+    public static final RpcMethod<OutcomeRequest, ScriptOutcome> GET_SCRIPT_OUTCOME =
+            new RpcMethod<>("get_script_outcome", OutcomeRequest.class, ScriptOutcome.class);
+
     public static final RpcMethod<Ping, PingResponse> PING = new RpcMethod<>("ping", Ping.class, PingResponse.class);
 
     private AdminMethods() {}
@@ -36,8 +41,27 @@ public final class AdminMethods {
     /** Names a table or query. */
     public record NameRequest(String name) {}
 
-    /** One or more statements, which run in order up to the first error. */
-    public record SqlRequest(String sql) {}
+    /** One or more statements, which run in order up to the first error. {@code requestId} is random. */
+    public record SqlRequest(long requestId, String sql) {}
+
+    /** Names an earlier {@link SqlRequest} to the same node. */
+    public record OutcomeRequest(long requestId) {}
+
+    /** What a node knows of a script. */
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "state")
+    public sealed interface ScriptOutcome {
+        /** The node did not receive the script, or has restarted or forgotten it. */
+        record Unknown() implements ScriptOutcome {}
+
+        /** The script has not finished. */
+        record Running() implements ScriptOutcome {}
+
+        /** Every statement succeeded. */
+        record Succeeded(SqlResponse response) implements ScriptOutcome {}
+
+        /** A statement failed. */
+        record Failed(AustralisException.Code code, String message) implements ScriptOutcome {}
+    }
 
     /** One result per statement. */
     public record SqlResponse(List<StatementResult> results) {}
