@@ -1,12 +1,18 @@
 package org.australis.sql;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.ScalarFunction;
@@ -32,7 +38,8 @@ public final class QueryPlanner {
     public static QueryPlan plan(SqlText select, SqlCatalog catalog, PlannerOptions options) {
         BoundQuery query = new NameResolver(catalog).bindQuery(select);
         OperatorTree tree = OperatorPlanner.planQuery(query.relation(), query.schema(), select.start());
-        return StagePlanner.planStages(tree, makeNamesUnique(query.schema()), options);
+        QueryPlan plan = StagePlanner.planStages(tree, makeNamesUnique(query.schema()), options);
+        return select.start().locateErrors(() -> requireCompilable(plan));
     }
 
     /** Checks the syntax, names and types of a view. Whether its state is bounded depends on the query that reads it. */
@@ -49,6 +56,19 @@ public final class QueryPlanner {
         Expression value = ExpressionBinder.bindText(expression, input);
         Expression rounded = resultType.kind() == DataType.Kind.TIMESTAMP ? setMjdType(value, resultType) : value;
         return expression.start().locateErrors(() -> Types.castValue(rounded, resultType));
+    }
+
+    /** Reports the engine's own limits now, and not when a node starts a fragment of the stored plan. */
+    private static QueryPlan requireCompilable(QueryPlan plan) {
+        Map<String, Batch> emptyTables = new HashMap<>();
+        plan.referenceTables().forEach(name -> emptyTables.put(name, Batch.EMPTY));
+        PipelineOptions options = new PipelineOptions(Timestamps.BEGINNING, emptyTables, Long.MAX_VALUE);
+        plan.scans()
+                .forEach(scan -> PipelineCompiler.compile(scan.root(), options).create());
+        plan.stages()
+                .forEach(
+                        stage -> PipelineCompiler.compile(stage.root(), options).create());
+        return plan;
     }
 
     private static Expression setMjdType(Expression expression, DataType type) {

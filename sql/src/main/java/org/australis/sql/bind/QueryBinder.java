@@ -50,7 +50,7 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
             case SqlCall call
             when call.isA(SqlKind.SET_QUERY) ->
                 throw tree.createError(
-                        call,
+                        call.operand(1),
                         call.getOperator().getName() + " would keep every row of the stream; use UNION ALL, or"
                                 + " [NOT] EXISTS with a time bound");
             default -> throw tree.createError(node, node.getKind() + " is not supported as a query; expected SELECT");

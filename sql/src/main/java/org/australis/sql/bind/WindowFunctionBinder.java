@@ -167,6 +167,7 @@ final class WindowFunctionBinder {
         if (lower == null
                 || !hasBoundedStart
                 || window.isRows()
+                || !window.isAllowPartial()
                 || (upper != null && !SqlWindow.isCurrentRow(upper))
                 || !SqlWindow.isExcludeNoOthers(window.getExclude())) {
             throw tree.createError(

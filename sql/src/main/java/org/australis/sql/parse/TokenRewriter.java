@@ -45,6 +45,7 @@ final class TokenRewriter {
 
     private String previousWord = "";
     private int tokenCount;
+    private int prefixCount;
 
     /** The rewritten SQL, and the source token of each of its lines. The last line is empty and has the END token. */
     record Result(String text, List<Token> tokensByLine) {}
@@ -64,7 +65,8 @@ final class TokenRewriter {
     }
 
     private void rewriteToken(Token token) {
-        if (++tokenCount > MAX_TOKEN_COUNT || openCalls.size() > MAX_NESTING_DEPTH) {
+        prefixCount = token.matches("NOT") || token.matches("-") || token.matches("+") ? prefixCount + 1 : 0;
+        if (++tokenCount > MAX_TOKEN_COUNT || openCalls.size() + prefixCount > MAX_NESTING_DEPTH) {
             throw token.position()
                     .createError(
                             AustralisException.Code.LIMIT_EXCEEDED,
@@ -116,6 +118,9 @@ final class TokenRewriter {
             appendLine(typeName, quoteText(TypeParser.parseExactType(cursor).toString(), "\""));
             if (cursor.peekToken().matches("(")) {
                 throw typeName.position().createError("type " + typeName.text() + " takes no parameter in a CAST");
+            }
+            if (!cursor.peekToken().matches(")")) {
+                throw cursor.createSyntaxError("')'");
             }
         }
     }

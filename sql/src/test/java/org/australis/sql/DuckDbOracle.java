@@ -1,0 +1,134 @@
+package org.australis.sql;
+
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
+
+/** Evaluates streaming SQL in DuckDB, after replacing each window table function by an equivalent subquery. */
+final class DuckDbOracle implements AutoCloseable {
+    private static final Pattern WINDOW_FUNCTION = Pattern.compile("TABLE\\((TUMBLE|HOP|SESSION)\\(TABLE (\\w+)"
+            + "(?: PARTITION BY \\(?([\\w, ]+?)\\)?)?, DESCRIPTOR\\((\\w+)\\), ([^,)]+)(?:, ([^,)]+))?\\)\\)");
+
+    private final Connection connection;
+
+    DuckDbOracle(Map<String, Batch> rowsByTable) throws SQLException {
+        Properties settings = new Properties();
+        settings.setProperty("autoinstall_known_extensions", "false");
+        settings.setProperty("autoload_known_extensions", "false");
+        settings.setProperty("threads", "1");
+        settings.setProperty("default_null_order", "nulls_first_on_asc_last_on_desc");
+        connection = DriverManager.getConnection("jdbc:duckdb:", settings);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET integer_division = true");
+            statement.execute(TestTables.DEFINITIONS.replace("REFERENCE ", "").replaceAll("WITH \\(.*\\)", ""));
+        }
+        for (TableDefinition table : TestTables.CATALOG.listTables()) {
+            insertRows(table, rowsByTable.get(table.name()));
+        }
+    }
+
+    /** Returns the sorted rows in the form of {@link #formatRows}. */
+    List<String> evaluateQuery(String select) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (Statement statement = connection.createStatement();
+                ResultSet result = statement.executeQuery(
+                        WINDOW_FUNCTION.matcher(select).replaceAll(DuckDbOracle::expandWindow))) {
+            while (result.next()) {
+                List<String> values = new ArrayList<>();
+                for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                    boolean isTimestamp =
+                            result.getMetaData().getColumnTypeName(column).equals("TIMESTAMP");
+                    values.add(formatValue(
+                            isTimestamp ? result.getObject(column, LocalDateTime.class) : result.getObject(column)));
+                }
+                rows.add(values.toString());
+            }
+        }
+        Collections.sort(rows);
+        return rows;
+    }
+
+    /** Returns sorted lines in which equal numbers of different types look the same. */
+    static List<String> formatRows(Schema schema, Batch batch) {
+        return IntStream.range(0, batch.rowCount())
+                .mapToObj(row -> IntStream.range(0, schema.size())
+                        .mapToObj(column ->
+                                formatValue(Values.readObject(batch.getColumn(column), row, schema.getType(column))))
+                        .toList()
+                        .toString())
+                .sorted()
+                .toList();
+    }
+
+    private static String formatValue(Object value) {
+        return switch (value) {
+            case null -> "NULL";
+            case Number number -> String.format(Locale.ROOT, "%.11g", number.doubleValue() + 0.0);
+            case LocalDateTime time -> time.toInstant(ZoneOffset.UTC).toString();
+            default -> value.toString();
+        };
+    }
+
+    private static String expandWindow(MatchResult call) {
+        String table = call.group(2);
+        String time = call.group(4);
+        if (call.group(1).equals("SESSION")) {
+            String keys = Objects.requireNonNullElse(call.group(3), "NULL");
+            return """
+                    (SELECT * EXCLUDE (is_first, session_index), min(%2$s) OVER s AS window_start,
+                            max(%2$s) OVER s + %4$s AS window_end
+                     FROM (SELECT *, count_if(is_first) OVER (PARTITION BY %3$s ORDER BY %2$s) AS session_index
+                           FROM (SELECT *, coalesce(%2$s > lag(%2$s) OVER (PARTITION BY %3$s ORDER BY %2$s) + %4$s, true)
+                                           AS is_first FROM %1$s))
+                     WINDOW s AS (PARTITION BY %3$s, session_index))""".formatted(table, time, keys, call.group(5));
+        }
+        String slide = "epoch_us(" + call.group(5) + ")";
+        String size = "epoch_us(" + Objects.requireNonNullElse(call.group(6), call.group(5)) + ")";
+        String start =
+                "epoch_us(%1$s) - (epoch_us(%1$s) %% %2$s + %2$s) %% %2$s - window_index * %2$s".formatted(time, slide);
+        return """
+                (SELECT %1$s.*, make_timestamp(%3$s) AS window_start, make_timestamp(%3$s + %4$s) AS window_end,
+                        make_timestamp(%3$s + %4$s - 1) AS window_time
+                 FROM %1$s, range(%4$s // %5$s + 1) windows(window_index)
+                 WHERE epoch_us(%2$s) < %3$s + %4$s)""".formatted(table, time, start, size, slide);
+    }
+
+    private void insertRows(TableDefinition table, Batch rows) throws SQLException {
+        Schema schema = table.schema();
+        String parameters = String.join(", ", Collections.nCopies(schema.size(), "?"));
+        try (PreparedStatement insert =
+                connection.prepareStatement("INSERT INTO " + table.name() + " VALUES (" + parameters + ")")) {
+            for (int row = 0; row < rows.rowCount(); row++) {
+                for (int column = 0; column < schema.size(); column++) {
+                    insert.setString(
+                            column + 1, Values.formatText(rows.getColumn(column), row, schema.getType(column)));
+                }
+                insert.execute();
+            }
+        }
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

@@ -1,0 +1,136 @@
+package org.australis.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.Json;
+import org.australis.engine.Pipeline;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.explain.PlanDescriber;
+import org.australis.sql.statement.Placement;
+
+/** Checks a query's rows against DuckDB, and its result times and lookbacks, under every placement and parallelism. */
+final class QueryVerifier implements AutoCloseable {
+    private static final int LOOKBACK_SAMPLE_COUNT = 6;
+
+    private final Map<String, Batch> rowsByTable;
+    private final PipelineOptions options;
+    private final DuckDbOracle oracle;
+    private final SplittableRandom random;
+
+    QueryVerifier(long seed) throws SQLException {
+        rowsByTable = TestTables.generateRows(seed);
+        options = new PipelineOptions(Timestamps.BEGINNING, Map.of("r", rowsByTable.get("r")), Long.MAX_VALUE);
+        oracle = new DuckDbOracle(rowsByTable);
+        random = new SplittableRandom(seed);
+    }
+
+    /** Returns the result's row count. */
+    int verifyQuery(String select) throws SQLException {
+        List<String> expected = oracle.evaluateQuery(select);
+        Set<Long> digests = new HashSet<>();
+        for (Placement placement : List.of(Placement.FUSED, Placement.STAGED)) {
+            for (int parallelism : List.of(1, 3)) {
+                QueryPlan plan = TestTables.planQuery(select, placement, parallelism);
+                String description = select + "\n" + String.join("\n", PlanDescriber.describePlan(plan));
+                assertThat(Json.decode(Json.encode(plan), QueryPlan.class)).isEqualTo(plan);
+                verifyStructure(plan);
+                Batch result = runQuery(plan);
+                assertThat(DuckDbOracle.formatRows(plan.schema(), result))
+                        .as("%s", description)
+                        .isEqualTo(expected);
+                digests.add(RowHash.computeDigest(result));
+                if (parallelism == 1) {
+                    verifyLookbacks(
+                            plan, new QueryPlan.StageInput(false, plan.stages().size() - 1), description);
+                }
+                if (placement == Placement.STAGED) {
+                    assertThat(TestTables.planQuery(select, Placement.SCATTERED, parallelism))
+                            .isEqualTo(plan);
+                }
+            }
+        }
+        assertThat(digests)
+                .as("digests of the rows and result times of %s", select)
+                .hasSize(1);
+        return expected.size();
+    }
+
+    private static void verifyStructure(QueryPlan plan) {
+        assertThat(plan.stages().getLast().partitionCount()).isEqualTo(1);
+        assertThat(plan.stages().stream().flatMap(stage -> stage.inputs().stream()))
+                .doesNotHaveDuplicates()
+                .hasSize(plan.scans().size() + plan.stages().size() - 1);
+    }
+
+    /** Runs a plan with random boundaries. A result time that is too early loses rows here. */
+    private Batch runQuery(QueryPlan plan) {
+        LocalQuery query = new LocalQuery(plan, options);
+        TreeSet<Long> boundaries = new TreeSet<>(List.of(Timestamps.END));
+        for (int index = 0; index < TestTables.TIME_STEP_COUNT; index++) {
+            boundaries.add(TestTables.drawTime(random, 1));
+        }
+        List<Batch> outputs = new ArrayList<>();
+        long from = Timestamps.BEGINNING;
+        for (long boundary : boundaries) {
+            query.accept("a", rowsByTable.get("a").slice(from, boundary));
+            query.accept("b", rowsByTable.get("b").slice(from, boundary));
+            Batch output = query.advance(boundary);
+            assertThat(output.slice(from, boundary).rowCount()).isEqualTo(output.rowCount());
+            outputs.add(output);
+            from = boundary;
+        }
+        return Batch.concatenate(outputs);
+    }
+
+    /** Restarts a step and its producers from empty state at some of their result times, and returns the step's output. */
+    private Batch verifyLookbacks(QueryPlan plan, QueryPlan.StageInput id, String description) {
+        QueryPlan.Step step =
+                id.scan() ? plan.scans().get(id.index()) : plan.stages().get(id.index());
+        List<Batch> inputs = switch (step) {
+            case QueryPlan.Scan scan -> List.of(rowsByTable.get(scan.table()));
+            case QueryPlan.Stage stage ->
+                stage.inputs().stream()
+                        .map(input -> verifyLookbacks(plan, input, description))
+                        .toList();
+        };
+        PipelineFactory factory = PipelineCompiler.compile(step.root(), options);
+        Batch output = runStep(factory, inputs, Timestamps.BEGINNING);
+        for (int sample = 0; sample < LOOKBACK_SAMPLE_COUNT; sample++) {
+            long from = sample == 0 || output.isEmpty()
+                    ? TestTables.drawTime(random, 1)
+                    : output.times()[random.nextInt(output.rowCount())];
+            Batch restarted = runStep(factory, inputs, Timestamps.subtract(from, step.lookback()));
+            assertThat(RowHash.computeDigest(restarted.slice(from, Timestamps.END)))
+                    .as("%s restarted for output from %d:%n%s", id, from, description)
+                    .isEqualTo(RowHash.computeDigest(output.slice(from, Timestamps.END)));
+        }
+        return output;
+    }
+
+    private static Batch runStep(PipelineFactory factory, List<Batch> inputs, long from) {
+        Pipeline pipeline = factory.create();
+        for (int port = 0; port < inputs.size(); port++) {
+            pipeline.accept(port, inputs.get(port).slice(from, Timestamps.END));
+        }
+        return pipeline.advance(Timestamps.END);
+    }
+
+    @Override
+    public void close() throws SQLException {
+        oracle.close();
+    }
+}

@@ -1,0 +1,93 @@
+package org.australis.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.engine.PipelineOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks that rows are emitted as early as they can be known. The oracle tests check that they are not emitted earlier. */
+class ResultTimeTest {
+    private static final String INPUTS = """
+            WITH counts AS (SELECT window_start AS first, window_time AS last, MAX(ts) AS latest
+                            FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '250' MILLISECOND))
+                            GROUP BY window_start, window_end, window_time),
+                 shifted AS (SELECT first + INTERVAL '100' MILLISECOND AS ts FROM counts),
+                 leaders AS (SELECT window_start AS ts FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '0.5' SECOND,
+                                                                      INTERVAL '1' SECOND))
+                             QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY x) = 1),
+                 pairs AS (SELECT a.ts AS left_ts, GREATEST(a.ts, b.ts) AS later_ts FROM a JOIN b
+                           ON b.ts BETWEEN a.ts - INTERVAL '300' MILLISECOND AND a.ts + INTERVAL '100' MILLISECOND),
+                 lonely AS (SELECT ts FROM a WHERE NOT EXISTS (
+                            SELECT 1 FROM b WHERE b.ts > a.ts AND b.ts < a.ts + INTERVAL '70' MILLISECOND)),
+                 sessions AS (SELECT window_end AS ts FROM TABLE(SESSION(TABLE a, DESCRIPTOR(ts), INTERVAL '0.1' SECOND)))
+            """;
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            a, ts, -1ns
+            counts, first, -1ns
+            counts, last, -1ns
+            counts, latest, 249999998ns
+            shifted, ts, 99999999ns
+            leaders, ts, 499999999ns
+            pairs, later_ts, -1ns
+            pairs, left_ts, 99999999ns
+            lonely, ts, 69999998ns
+            sessions, ts, -1ns
+            """)
+    void emitsWindowAtExpectedDelay(String input, String timeColumn, String delay) {
+        Batch result = runQuery(
+                INPUTS
+                        + "SELECT window_end FROM TABLE(TUMBLE(TABLE %s, DESCRIPTOR(%s), INTERVAL '1' SECOND)) GROUP BY 1"
+                                .formatted(input, timeColumn),
+                Timestamps.BEGINNING);
+        assertThat(IntStream.range(0, result.rowCount())
+                        .mapToLong(row -> result.times()[row] - result.getLongs(0)[row]))
+                .containsOnly(Durations.parseSignedDuration(delay));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FLOOR(ts TO SECOND), 999999999", "CAST(ts AS TIMESTAMP(0)), 999999999", "CEIL(ts TO SECOND), 0"})
+    void groupsByRoundedTime(String key, long delay) {
+        Batch result = runQuery("SELECT " + key + ", COUNT(*) FROM a GROUP BY 1", Timestamps.BEGINNING);
+        assertThat(IntStream.range(0, result.rowCount())
+                        .mapToLong(row -> result.times()[row] - result.getLongs(0)[row]))
+                .containsOnly(delay);
+        Batch input = TestTables.generateRows(3).get("a");
+        for (int row = 0; row < result.rowCount(); row++) {
+            long end = result.times()[row] + 1;
+            assertThat(result.getLongs(1)[row])
+                    .isEqualTo(input.slice(end - Timestamps.SECOND, end).rowCount());
+        }
+    }
+
+    @Test
+    void omitsWindowThatBeganBeforeStart() {
+        Batch result = runQuery(
+                "SELECT DISTINCT window_start FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND))", 1);
+        assertThat(result.getLongs(0)[0]).isEqualTo(Timestamps.SECOND);
+    }
+
+    @Test
+    void keepsSubMillisecondWindows() {
+        Batch result = runQuery("""
+                SELECT window_end - window_start, window_end - window_time
+                FROM TABLE(TUMBLE(DATA => TABLE a, SIZE => INTERVAL '0.00000025' SECOND, TIMECOL => DESCRIPTOR(ts)))""", Timestamps.BEGINNING);
+        assertThat(List.of(result.getLongs(0)[0], result.getLongs(1)[0])).containsExactly(250L, 10L);
+    }
+
+    private static Batch runQuery(String select, long start) {
+        LocalQuery query =
+                new LocalQuery(TestTables.planQuery(select), new PipelineOptions(start, Map.of(), Long.MAX_VALUE));
+        TestTables.generateRows(3).forEach(query::accept);
+        return query.advance(Timestamps.END);
+    }
+}
