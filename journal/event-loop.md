@@ -67,11 +67,16 @@ HTTP has its own Netty thread, and each request runs on a virtual thread that ca
 encoding thus never run on the event loop, and back-pressure needs no code of its own: a write blocks, the subscriber's
 queue fills, and the subscription pauses.
 
+That bounds each stream but not their sum. With a limit of 1,000 connections and a 1 MiB queue, 200 clients that subscribed
+to a record of 960,000 rows and read nothing took a node's heap to 233 of 247 MiB, with 12 stalls. With at most 64 streams and
+a 256 KiB queue, the same clients left 83 MiB live and caused no stall. The two changes were not measured separately.
+
 An idle catalog voter with a 256 MiB heap and the serial collector had 16 threads, 3 of them ours, and 104 to 110 MiB
 resident.
 
 ## Wrong guesses
 
+- The top 16 frames of a stalled loop could all belong to the JDK. The log now has the top two, then only our own.
 - Pausing a subscription by posting a task was too late: the subscription delivered its whole spool before the task ran.
   A pause from a listener now takes effect at once.
 - A pause posted on the loop could overtake a resume posted from another thread. The loop now applies the latest value.

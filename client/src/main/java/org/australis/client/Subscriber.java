@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     /** The subscription pauses above this size of unread events, and resumes below half of it. */
-    private static final long MAX_QUEUED_BYTES = 1 << 20;
+    private static final long MAX_QUEUED_BYTES = 256 << 10;
 
     private static final long EVENT_OVERHEAD_BYTES = 1024;
 

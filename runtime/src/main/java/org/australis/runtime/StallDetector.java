@@ -1,10 +1,10 @@
 package org.australis.runtime;
 
-import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +18,7 @@ final class StallDetector implements AutoCloseable {
     private static final long HANG_NANOS = 10 * Timestamps.SECOND;
 
     private static final int REPORTED_FRAME_COUNT = 16;
+    private static final int TOP_FRAME_COUNT = 2;
     private static final long IDLE = -1;
 
     private final Clock clock;
@@ -92,10 +93,17 @@ final class StallDetector implements AutoCloseable {
         Sample current = sample;
         String culprit = current == null || current.turnStartNanos() != startNanos
                 ? " while the whole process was paused, by garbage collection or the operating system"
-                : Arrays.stream(current.stack())
-                        .limit(REPORTED_FRAME_COUNT)
-                        .map(frame -> "\n\tat " + frame)
-                        .collect(Collectors.joining());
+                : formatStack(current.stack());
         reporter.accept("event loop stalled for " + (nowNanos - startNanos) / Timestamps.MILLISECOND + " ms" + culprit);
+    }
+
+    /** Skips the deeper frames of libraries, which would hide the caller. */
+    private static String formatStack(StackTraceElement[] stack) {
+        return IntStream.range(0, stack.length)
+                .filter(index ->
+                        index < TOP_FRAME_COUNT || stack[index].getClassName().startsWith("org.australis."))
+                .limit(REPORTED_FRAME_COUNT)
+                .mapToObj(index -> "\n\tat " + stack[index])
+                .collect(Collectors.joining());
     }
 }

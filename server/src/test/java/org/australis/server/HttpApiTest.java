@@ -3,6 +3,7 @@ package org.australis.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,8 +13,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.wire.Json;
+import org.australis.protocol.admin.Futures;
 import org.australis.runtime.ClusterDirectory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,7 +60,7 @@ class HttpApiTest {
         assertThat(post("/v1/tables/A/segments", LAST_SEGMENT).statusCode()).isEqualTo(200);
 
         List<JsonNode> events = parseLines(
-                send(createRequest("n2", "/v1/queries/a_bright/events")).body());
+                send(createRequest("n1", "/v1/queries/a_bright/events")).body());
         assertThat(listStableValues(events))
                 .containsExactly("{\"stream_id\":7,\"snr\":14.2}", "{\"stream_id\":7,\"snr\":20.0}");
         assertThat(events.getLast().get("to").isNull()).isTrue();
@@ -114,6 +117,27 @@ class HttpApiTest {
             events.forEachRemaining(remaining::add);
             assertThat(remaining.getLast()).startsWith("{\"type\":\"error\"");
         }
+    }
+
+    @Test
+    void limitsEventStreamsAndFreesThemOnDisconnect() throws Exception {
+        createTableAndQuery("f");
+        HttpRequest request = createRequest("n2", "/v1/queries/f_bright/events").build();
+        List<HttpResponse<InputStream>> responses = Stream.generate(
+                        () -> HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream()))
+                .limit(65)
+                .collect(Collectors.collectingAndThen(Collectors.toList(), Futures::collectAll))
+                .get();
+        assertThat(responses).extracting(HttpResponse::statusCode).containsOnly(200, 503);
+        for (HttpResponse<InputStream> response : responses) {
+            response.body().close();
+        }
+
+        HttpRequest probe = createRequest("n2", "/v1/queries/absent/events").build();
+        TestCluster.waitUntil(() -> HTTP.sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+                        .join()
+                        .statusCode()
+                == 404);
     }
 
     @Test

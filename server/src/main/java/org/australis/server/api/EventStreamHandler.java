@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.json.EventJsonWriter;
@@ -23,13 +24,30 @@ final class EventStreamHandler {
     private static final String JSON_LINES_TYPE = "application/x-ndjson";
     private static final int CHUNK_BYTES = 16 << 10;
 
+    /** A stream whose client does not read holds its queued events in the node's heap. See journal/event-loop.md. */
+    private static final int MAX_STREAM_COUNT = 64;
+
     private final AustralisClient client;
+    private final Semaphore streamPermits = new Semaphore(MAX_STREAM_COUNT);
 
     EventStreamHandler(AustralisClient client) {
         this.client = client;
     }
 
     void streamEvents(HttpExchange exchange, String query) {
+        if (!streamPermits.tryAcquire()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "this node already serves " + MAX_STREAM_COUNT + " event streams; use another node");
+        }
+        try {
+            serveSubscription(exchange, query);
+        } finally {
+            streamPermits.release();
+        }
+    }
+
+    private void serveSubscription(HttpExchange exchange, String query) {
         boolean isSse = exchange.getHeader("Accept").contains(SSE_TYPE);
         try (Subscriber subscriber = client.subscribe(query, parseFrom(exchange))) {
             // The first event is awaited before the headers are sent, so that an unknown query gets a 404.

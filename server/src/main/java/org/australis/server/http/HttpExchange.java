@@ -19,6 +19,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
@@ -29,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** One request and its response. Writes block while the client does not read, and throw once it has disconnected. */
 public final class HttpExchange {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpExchange.class);
+    private static final long WRITE_TIMEOUT_MINUTES = 10;
 
     private final Channel channel;
     private final HttpRequest request;
@@ -147,7 +149,10 @@ public final class HttpExchange {
         if (!channel.isActive()) {
             throw new IOException("the connection is closed");
         }
-        ChannelFuture result = channel.writeAndFlush(message).awaitUninterruptibly();
+        ChannelFuture result = channel.writeAndFlush(message);
+        if (!result.awaitUninterruptibly(WRITE_TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
+            channel.close().awaitUninterruptibly();
+        }
         if (!result.isSuccess()) {
             throw new IOException("cannot write the response", result.cause());
         }
