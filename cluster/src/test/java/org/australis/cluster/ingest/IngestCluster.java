@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest;
 
+import java.util.HashMap;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -48,6 +49,7 @@ final class IngestCluster {
     final InMemoryCatalog catalog = new InMemoryCatalog();
     private final RingCluster ring;
     private final Map<String, Node> nodes = new LinkedHashMap<>();
+    private final Map<String, InMemoryCatalog> frozenCatalogs = new HashMap<>();
     private int clientCount;
 
     IngestCluster(long seed) {
@@ -91,6 +93,14 @@ final class IngestCluster {
         site.start();
         world.runFor(2 * SECOND);
         return site;
+    }
+
+    /** From its next start on, a node has the catalog as it is now, as if it had copied it from a cut-off neighbour. */
+    void freezeCatalogCopy(String node) {
+        InMemoryCatalog copy = new InMemoryCatalog();
+        copy.put(TableEntry.KIND, TABLE, getTable());
+        copy.put(PartitionEntry.KIND, PARTITION.toString(), getEntry());
+        frozenCatalogs.put(node, copy);
     }
 
     Endpoint startClient(String region) {
@@ -163,7 +173,7 @@ final class IngestCluster {
     }
 
     private void startNode(Endpoint endpoint) {
-        InMemoryCatalog.NodeView view = catalog.createView(endpoint.scheduler(), 100 * MILLISECOND);
+        InMemoryCatalog.NodeView view = frozenCatalogs.getOrDefault(endpoint.name(), catalog).createView(endpoint.scheduler(), 100 * MILLISECOND);
         RegionTopology topology = new RegionTopology(endpoint.config(), view);
         IngestService service = new IngestService(endpoint, view, topology, CHUNK_BYTES);
         nodes.put(endpoint.name(), new Node(service, new StreamAdministration(endpoint, view, topology), view));
