@@ -1,8 +1,6 @@
 package org.australis.cluster.ingest;
 
 import java.io.UncheckedIOException;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +39,7 @@ public final class IngestService implements LocalPartitions {
     private final Catalog catalog;
     private final RegionTopology topology;
     private final long maxChunkBytes;
+    private final CopyDirectories directories;
     private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
     /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
     private final Map<PartitionId, PartitionEntry> entries = new HashMap<>();
@@ -58,6 +57,7 @@ public final class IngestService implements LocalPartitions {
         this.catalog = catalog;
         this.topology = topology;
         this.maxChunkBytes = maxChunkBytes;
+        directories = new CopyDirectories(endpoint.environment());
     }
 
     public void start() {
@@ -107,8 +107,7 @@ public final class IngestService implements LocalPartitions {
         TableEntry table = catalog.getSnapshot().find(TableEntry.KIND, id.table());
         if (table != null && (known == null || entry.supersedes(known))) {
             entries.put(id, entry);
-            boolean isNeeded = entry.members().contains(endpoint.name())
-                    || !endpoint.storage().list(getDirectory(id)).isEmpty();
+            boolean isNeeded = entry.members().contains(endpoint.name()) || directories.hasCopy(id);
             if (isNeeded && !partitions.containsKey(id)) {
                 openPartition(table.definition(), entry);
             }
@@ -126,7 +125,13 @@ public final class IngestService implements LocalPartitions {
             partitions.put(
                     entry.id(),
                     new HostedPartition(
-                            endpoint, catalog, topology, table, entry, getDirectory(entry.id()), maxChunkBytes));
+                            endpoint,
+                            catalog,
+                            topology,
+                            table,
+                            entry,
+                            directories.selectDirectory(entry),
+                            maxChunkBytes));
         } catch (UncheckedIOException | AustralisException exception) {
             LOG.error("Cannot open ingest partition {}", entry.id(), exception);
             return;
@@ -146,7 +151,7 @@ public final class IngestService implements LocalPartitions {
                 entries.put(entry.id(), entry);
                 partitions.remove(entry.id());
                 partition.close();
-                endpoint.storage().delete(getDirectory(entry.id()));
+                directories.deleteCopy(entry.id());
             }
         }
     }
@@ -157,9 +162,7 @@ public final class IngestService implements LocalPartitions {
         if (member != null) {
             return member.handleProbe(request.promise());
         }
-        if (latest != null
-                && (!entries.containsKey(request.id())
-                        || !endpoint.storage().list(getDirectory(request.id())).isEmpty())) {
+        if (latest != null && (!entries.containsKey(request.id()) || directories.hasCopy(request.id()))) {
             // This node cannot become a member yet. Its disk may hold the most complete log, so it must not appear
             // empty.
             throw new AustralisException(
@@ -175,11 +178,6 @@ public final class IngestService implements LocalPartitions {
                     AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has no copy of " + id);
         }
         return partition;
-    }
-
-    private static String getDirectory(PartitionId id) {
-        return "ingest/" + URLEncoder.encode(id.table(), StandardCharsets.UTF_8) + "@"
-                + URLEncoder.encode(id.region(), StandardCharsets.UTF_8);
     }
 
     private final class Router implements PeerAcceptor.Directory, SourceAcceptor.Directory {

@@ -1,9 +1,9 @@
 package org.australis.cluster.ingest;
 
-import java.util.HashMap;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -173,7 +173,9 @@ final class IngestCluster {
     }
 
     private void startNode(Endpoint endpoint) {
-        InMemoryCatalog.NodeView view = frozenCatalogs.getOrDefault(endpoint.name(), catalog).createView(endpoint.scheduler(), 100 * MILLISECOND);
+        InMemoryCatalog.NodeView view = frozenCatalogs
+                .getOrDefault(endpoint.name(), catalog)
+                .createView(endpoint.scheduler(), 100 * MILLISECOND);
         RegionTopology topology = new RegionTopology(endpoint.config(), view);
         IngestService service = new IngestService(endpoint, view, topology, CHUNK_BYTES);
         nodes.put(endpoint.name(), new Node(service, new StreamAdministration(endpoint, view, topology), view));

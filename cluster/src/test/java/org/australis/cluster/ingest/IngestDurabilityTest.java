@@ -1,17 +1,6 @@
 package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import java.util.Map;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.testkit.SimulatedDisk;
-import org.australis.testkit.SimulatedNetwork;
-import org.australis.testkit.SimulatedProcess;
-import org.australis.testkit.SimulatedWorld;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.cluster.ingest.IngestCluster.HOME;
 import static org.australis.cluster.ingest.IngestCluster.TABLE;
@@ -20,6 +9,17 @@ import static org.australis.core.time.Timestamps.END;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.testkit.SimulatedDisk;
+import org.australis.testkit.SimulatedNetwork;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,7 +33,8 @@ class IngestDurabilityTest {
     void membersWithEmptyOrOldDisksDoNotVouchForEachOther(boolean rolledBack) {
         TestSite site = cluster.startSite();
         List<SimulatedProcess> homeMembers = List.of(cluster.getMember(0), cluster.getMember(1));
-        List<SimulatedDisk> backups = homeMembers.stream().map(member -> member.getDisk().copy()).toList();
+        List<SimulatedDisk> backups =
+                homeMembers.stream().map(member -> member.getDisk().copy()).toList();
         SimulatedProcess remote = cluster.getMember(2);
         world.runFor(2 * SECOND);
         long acknowledgedBoundary = site.getAcknowledgedBoundary();
@@ -63,7 +64,10 @@ class IngestDurabilityTest {
         Batch rows = site.generateRows(0, SECOND);
         CompletableFuture<Void> future = site.sender.send(IngestCluster.listStreamNames(0), BEGINNING, SECOND, rows);
         world.runUntil(
-                () -> backups.stream().allMatch(node -> cluster.findMember(node).getStore().getLogged().getLatestTime() == SECOND), 5 * SECOND);
+                () -> backups.stream()
+                        .allMatch(node ->
+                                cluster.findMember(node).getStore().getLogged().getLatestTime() == SECOND),
+                5 * SECOND);
         cluster.network.splitOneWay(List.of(primary.getName()), backups);
         cluster.await(future);
         primary.eraseDisk();
@@ -101,9 +105,12 @@ class IngestDurabilityTest {
         world.getProcess(site.endpoint.name()).powerOff();
         destroyHomeNodes();
         world.runFor(30 * SECOND);
-        assertThat(cluster.getEntry().epoch()).as("the region might only be cut off").isEqualTo(1);
+        assertThat(cluster.getEntry().epoch())
+                .as("the region might only be cut off")
+                .isEqualTo(1);
 
-        cluster.await(cluster.getAdministration().changeStreamStates(TABLE, IngestCluster.listStreamNames(0), StreamState.CLOSED));
+        cluster.await(cluster.getAdministration()
+                .changeStreamStates(TABLE, IngestCluster.listStreamNames(0), StreamState.CLOSED));
 
         cluster.awaitConvergence(END);
         for (String member : cluster.getEntry().members()) {
@@ -137,7 +144,8 @@ class IngestDurabilityTest {
     @Test
     void sealedMemberWithAnEmptyDiskDoesNotReviveTheOldEpoch() {
         TestSite site = cluster.startSite();
-        List<String> oldSide = List.of(cluster.getMember(0).getName(), cluster.getMember(2).getName());
+        List<String> oldSide =
+                List.of(cluster.getMember(0).getName(), cluster.getMember(2).getName());
         SimulatedProcess sealedMember = cluster.getMember(1);
         PartitionEntry oldEntry = cluster.getEntry();
         cluster.freezeCatalogCopy(sealedMember.getName());
@@ -199,7 +207,9 @@ class IngestDurabilityTest {
     void newMemberReportsWhatItCannotReadUntilItHasCopiedIt() {
         TestSite site = cluster.startSite();
         world.runFor(200 * SECOND);
-        cluster.getEntry().members().forEach(node -> cluster.findView(node).setConsumerFloor(world.getTime() - 5 * SECOND));
+        cluster.getEntry()
+                .members()
+                .forEach(node -> cluster.findView(node).setConsumerFloor(world.getTime() - 5 * SECOND));
         cluster.network.setBandwidth(100_000);
         cluster.getMember(1).crash();
         world.runUntil(() -> cluster.getCommittedFrontier("r01-n03") > 203 * SECOND, 4 * SECOND);
@@ -208,7 +218,8 @@ class IngestDurabilityTest {
         long retainedFrom = view.getRetainedFrom();
         assertThat(retainedFrom).isBetween(100 * SECOND, 197 * SECOND);
         assertThat(TestSite.formatRows(view.read(retainedFrom, 203 * SECOND)))
-                .isEqualTo(TestSite.formatRows(site.generateRows(0, 203 * SECOND).slice(retainedFrom, END)));
+                .isEqualTo(
+                        TestSite.formatRows(site.generateRows(0, 203 * SECOND).slice(retainedFrom, END)));
         assertThatThrownBy(() -> view.read(retainedFrom - 1, END)).isInstanceOf(AustralisException.class);
         assertThat(cluster.getEntry().predecessors()).isNotEmpty();
         site.finishAndVerify();
@@ -229,7 +240,8 @@ class IngestDurabilityTest {
         retaining.getEntry().members().forEach(node -> retaining.findView(node).setConsumerFloor(END));
         retaining.world.runFor(3 * SECOND);
         assertThat(view.getRetainedFrom()).isBetween(45 * SECOND, 58 * SECOND);
-        assertThat(retaining.await(retaining.getAdministration().findRetainedFrom(TABLE))).isBetween(45 * SECOND, 58 * SECOND);
+        assertThat(retaining.await(retaining.getAdministration().findRetainedFrom(TABLE)))
+                .isBetween(45 * SECOND, 58 * SECOND);
 
         retaining.getMember(0).powerOff();
         retaining.world.runFor(5 * SECOND);
@@ -249,7 +261,8 @@ class IngestDurabilityTest {
     private void verifyRows(Batch expected, long boundary) {
         cluster.awaitConvergence(boundary);
         for (String member : cluster.getEntry().members()) {
-            assertThat(TestSite.formatRows(cluster.findView(member).read(BEGINNING, END))).isEqualTo(TestSite.formatRows(expected));
+            assertThat(TestSite.formatRows(cluster.findView(member).read(BEGINNING, END)))
+                    .isEqualTo(TestSite.formatRows(expected));
         }
     }
 }

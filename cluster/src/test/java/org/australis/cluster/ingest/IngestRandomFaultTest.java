@@ -1,26 +1,26 @@
 package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import org.australis.core.batch.Batch;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.australis.core.batch.RowHash;
-import org.australis.testkit.SimulatedDisk;
-import org.australis.testkit.SimulatedNetwork;
-import org.australis.testkit.SimulatedProcess;
-import org.australis.testkit.SimulatedWorld;
-import java.util.SplittableRandom;
-import org.australis.core.time.Timestamps;
 import static org.australis.cluster.ingest.IngestCluster.HOME;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.stream.LongStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+import org.australis.testkit.SimulatedDisk;
+import org.australis.testkit.SimulatedNetwork;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -50,7 +50,8 @@ class IngestRandomFaultTest {
         random = world.createRandom();
         List<TestSite> sources = List.of(cluster.createSite(0, HOME), new TestSite(cluster, 0, "r02", 1));
         sources.forEach(TestSite::start);
-        cluster.listNodeNames().forEach(node -> world.getProcess(node).getDisk().setSyncLatency(random.nextLong(1, 30) * MILLISECOND));
+        cluster.listNodeNames()
+                .forEach(node -> world.getProcess(node).getDisk().setSyncLatency(random.nextLong(1, 30) * MILLISECOND));
         checkCommittedRows();
 
         for (int step = 0; step < 50; step++) {
@@ -67,8 +68,11 @@ class IngestRandomFaultTest {
         cluster.awaitConvergence(boundary);
         List<Batch> expected = new ArrayList<>();
         for (long tick = 0; tick < boundary / TestSite.TICK; tick++) {
-            assertThat(sources.get(0).isAcknowledged(tick)).as("one source wins tick %d", tick).isNotEqualTo(sources.get(1).isAcknowledged(tick));
-            Batch rows = sources.get(sources.get(0).isAcknowledged(tick) ? 0 : 1).generateRows(tick * TestSite.TICK, (tick + 1) * TestSite.TICK);
+            assertThat(sources.get(0).isAcknowledged(tick))
+                    .as("one source wins tick %d", tick)
+                    .isNotEqualTo(sources.get(1).isAcknowledged(tick));
+            Batch rows = sources.get(sources.get(0).isAcknowledged(tick) ? 0 : 1)
+                    .generateRows(tick * TestSite.TICK, (tick + 1) * TestSite.TICK);
             recordDigest(tick, rows);
             expected.add(rows);
         }
@@ -84,7 +88,9 @@ class IngestRandomFaultTest {
             PartitionView view = cluster.findView(node);
             long frontier = cluster.getCommittedFrontier(node);
             if (view != null && frontier > 0) {
-                long tick = Math.max(checkedTicks.getOrDefault(view, 0L), Math.ceilDiv(Math.max(0, view.getRetainedFrom()), TestSite.TICK));
+                long tick = Math.max(
+                        checkedTicks.getOrDefault(view, 0L),
+                        Math.ceilDiv(Math.max(0, view.getRetainedFrom()), TestSite.TICK));
                 for (; tick < frontier / TestSite.TICK; tick++) {
                     recordDigest(tick, view.read(tick * TestSite.TICK, (tick + 1) * TestSite.TICK));
                 }
@@ -96,11 +102,15 @@ class IngestRandomFaultTest {
 
     private void recordDigest(long tick, Batch rows) {
         long digest = RowHash.computeDigest(rows);
-        assertThat(digestsByTick.computeIfAbsent(tick, _ -> digest)).as("digest of tick %d", tick).isEqualTo(digest);
+        assertThat(digestsByTick.computeIfAbsent(tick, _ -> digest))
+                .as("digest of tick %d", tick)
+                .isEqualTo(digest);
     }
 
     private void injectFault(List<TestSite> sources) {
-        List<String> targets = random.nextInt(4) == 0 ? cluster.listNodeNames() : cluster.getEntry().members();
+        List<String> targets = random.nextInt(4) == 0
+                ? cluster.listNodeNames()
+                : cluster.getEntry().members();
         SimulatedProcess target = world.getProcess(targets.get(random.nextInt(targets.size())));
         switch (random.nextInt(12)) {
             case 0 -> stopForAWhile(target, target::crash);
@@ -131,7 +141,12 @@ class IngestRandomFaultTest {
                 .map(cluster::findMember)
                 .anyMatch(member -> member != null
                         && member.getEntry().equals(cluster.getEntry())
-                        && member.getStore().getCommitted().getLastPosition().term().epoch() == cluster.getEntry().epoch()
+                        && member.getStore()
+                                        .getCommitted()
+                                        .getLastPosition()
+                                        .term()
+                                        .epoch()
+                                == cluster.getEntry().epoch()
                         && member.getStore().getCommitted().getLastIndex() == commitIndex
                         && member.getStore().getLogged().getLatestTime() > world.getTime() - SECOND
                         && member.getStore().getLog().getRetainedFrom() == Timestamps.BEGINNING);
@@ -145,7 +160,10 @@ class IngestRandomFaultTest {
         int size = random.nextInt(1, names.size());
         List<String> first = names.subList(0, size);
         List<String> second = names.subList(size, random.nextBoolean() ? names.size() : size + 1);
-        healLater(random.nextInt(4) == 0 ? cluster.network.splitOneWay(first, second) : cluster.network.split(first, second));
+        healLater(
+                random.nextInt(4) == 0
+                        ? cluster.network.splitOneWay(first, second)
+                        : cluster.network.split(first, second));
     }
 
     private void healLater(SimulatedNetwork.Split split) {

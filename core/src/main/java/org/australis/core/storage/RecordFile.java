@@ -33,7 +33,7 @@ public final class RecordFile {
     /**
      * Opens or creates a file. Call {@link #recover} before appending to an existing one.
      *
-     * @throws AustralisException CORRUPT if the magic differs, or INVALID if the version does
+     * @throws AustralisException CORRUPT if the magic differs or the header is torn, or INVALID if the version does
      */
     public static RecordFile open(Storage storage, String path, FileFormat format) {
         Storage.File file = storage.open(path);
@@ -52,6 +52,11 @@ public final class RecordFile {
             throw AustralisException.corrupt(path + " does not begin with the magic " + format.magic());
         }
         int version = header.readInt();
+        if (version == 0) {
+            // A power loss can leave zeros after any prefix of a new file.
+            file.close();
+            throw AustralisException.corrupt(path + " has a torn header");
+        }
         if (version != format.version()) {
             file.close();
             throw AustralisException.invalid(
