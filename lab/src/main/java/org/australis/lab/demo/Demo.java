@@ -24,8 +24,8 @@ public final class Demo {
     static final String NARRATED_QUERY = "burst_session_00";
 
     private static final Pattern QUERY_NAMES = Pattern.compile(NARRATED_QUERY + "|sky_hotspot_01|rfi_veto_00");
-    private static final Duration WARMUP = Duration.ofSeconds(6);
-    private static final Duration SPLIT_DURATION = Duration.ofSeconds(10);
+    private static final Duration WARMUP = Duration.ofSeconds(5);
+    private static final Duration SPLIT_DURATION = Duration.ofSeconds(8);
     private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
     /** The run is too short to repay the optimizing compiler, which would compete with the nodes on two cores. */
     private static final List<String> JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");

@@ -2,7 +2,7 @@ package org.australis.lab.demo;
 
 import java.io.PrintWriter;
 import java.time.ZoneOffset;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
@@ -25,14 +26,11 @@ import org.australis.protocol.feed.MissingInput;
 
 /** Explains the steps of the demo, and prints the alerts that the subscriber in r01 receives for one query. */
 final class DemoNarrator implements RunListener {
-    /** An alert keeps its sky cell and due time when it is corrected. */
-    private record AlertKey(String skyCell, String dueTime) {}
-
     private final PrintWriter output;
     private final RunOptions options;
     private final String splitRegion =
             LocalClusterOptions.formatRegionName(Scenario.selectSplitRegion(Demo.REGION_COUNT));
-    private final Map<AlertKey, String> tentativeAlerts = new LinkedHashMap<>();
+    private final Map<String, String> tentativeAlertsByCell = new HashMap<>();
     private final SpanSet tentativeSpans = new SpanSet();
     private FeedState state = FeedState.STABLE;
     private Phase phase = Phase.STARTING_CLUSTER;
@@ -76,7 +74,8 @@ final class DemoNarrator implements RunListener {
 
     @Override
     public synchronized void onEvent(SubscriptionHistory subscription, QueryEvent event) {
-        if (subscription.getRegionIndex() != 0
+        if (phase == Phase.CLOSING_STREAMS
+                || subscription.getRegionIndex() != 0
                 || !subscription.getQuery().name().equals(Demo.NARRATED_QUERY)) {
             return;
         }
@@ -93,30 +92,32 @@ final class DemoNarrator implements RunListener {
         Batch rows = stable.rows();
         for (int row = 0; row < rows.rowCount(); row++) {
             String alert = describeAlert(schema, rows, row);
-            String tentativeAlert = tentativeAlerts.remove(createKey(schema, rows, row));
+            String tentativeAlert = tentativeAlertsByCell.remove(formatValue(schema, rows, row, "sky_cell"));
             if (!tentativeSpans.contains(rows.times()[row], rows.times()[row] + 1)) {
                 printAlert("stable", alert, "");
                 continue;
             }
             replacementCount++;
             if (tentativeAlert == null) {
-                printAlert("recovered", alert, "  too few reachable sites saw it");
+                printAlert("recovered", alert, "  (too few reachable sites had seen it)");
             } else if (tentativeAlert.equals(alert)) {
                 printAlert("confirmed", alert, "");
             } else {
-                printAlert("corrected", alert, "  was " + tentativeAlert.substring(tentativeAlert.indexOf("seen by")));
+                printAlert("corrected", alert, "  (was " + tentativeAlert.replaceFirst(".*seen by +", "") + ")");
             }
         }
     }
 
+    /** Revisions of earlier spans are not shown, so that each correction is compared with the first alert. */
     private void narrateTentative(QueryEvent.Tentative tentative, Schema schema) {
+        Span lastSpan = tentativeSpans.findLast();
+        Batch rows = tentative.rows().slice(lastSpan == null ? Timestamps.BEGINNING : lastSpan.to(), Timestamps.END);
         tentativeSpans.add(tentative.from(), tentative.to());
-        for (int row = 0; row < tentative.rows().rowCount(); row++) {
-            String alert = describeAlert(schema, tentative.rows(), row);
-            if (!alert.equals(tentativeAlerts.put(createKey(schema, tentative.rows(), row), alert))) {
-                tentativeCount++;
-                printAlert("tentative", alert, describeMissingInput(tentative.missing()));
-            }
+        for (int row = 0; row < rows.rowCount(); row++) {
+            String alert = describeAlert(schema, rows, row);
+            tentativeAlertsByCell.put(formatValue(schema, rows, row, "sky_cell"), alert);
+            tentativeCount++;
+            printAlert("tentative", alert, describeMissingInput(tentative.missing()));
         }
     }
 
@@ -135,10 +136,6 @@ final class DemoNarrator implements RunListener {
                 .sorted()
                 .collect(Collectors.joining(", "));
         return regions.isEmpty() ? "" : "  (waiting for " + regions + ")";
-    }
-
-    private static AlertKey createKey(Schema schema, Batch rows, int row) {
-        return new AlertKey(formatValue(schema, rows, row, "sky_cell"), formatValue(schema, rows, row, "due_ts"));
     }
 
     private static String describeAlert(Schema schema, Batch rows, int row) {

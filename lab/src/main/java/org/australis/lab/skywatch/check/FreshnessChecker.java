@@ -58,11 +58,18 @@ public final class FreshnessChecker {
             if (latency != Timestamps.END) {
                 listener.onAlert(dueTime, latency);
             }
-            if (latency > maxDelay) {
-                Violation.Kind kind = latency == Timestamps.END ? Violation.Kind.MISSING : Violation.Kind.LATE;
-                listener.onViolation(new Violation(kind, history, dueTime, latency, rows, row));
-            } else if (required.exact()[row] && exactLatency > maxDelay) {
-                listener.onViolation(new Violation(Violation.Kind.INEXACT, history, dueTime, exactLatency, rows, row));
+            if (latency > maxDelay || (required.exact()[row] && exactLatency > maxDelay)) {
+                Violation.Kind kind = latency == Timestamps.END
+                        ? Violation.Kind.MISSING
+                        : latency > maxDelay ? Violation.Kind.LATE : Violation.Kind.INEXACT;
+                listener.onViolation(new Violation(
+                        kind,
+                        history,
+                        dueTime,
+                        latency > maxDelay ? latency : exactLatency,
+                        rows,
+                        row,
+                        receipts.findTentativeRow(identities[row])));
             }
         }
     }

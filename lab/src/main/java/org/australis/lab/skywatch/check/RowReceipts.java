@@ -1,6 +1,8 @@
 package org.australis.lab.skywatch.check;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
@@ -12,8 +14,8 @@ import org.australis.lab.skywatch.reference.QueryResult;
 final class RowReceipts {
     private final Long2LongOpenHashMap firstTimesByIdentity = createTimeMap();
     private final Long2LongOpenHashMap stableTimesByIdentity = createTimeMap();
-    private final Long2LongOpenHashMap tentativeTimesByIdentity = createTimeMap();
     private final Long2LongOpenHashMap firstTimesByRow = createTimeMap();
+    private final Long2ObjectOpenHashMap<Batch> tentativeBatchesByIdentity = new Long2ObjectOpenHashMap<>();
     private final SpanSet tentativeSpans = new SpanSet();
     private final QueryResult complete;
     private final List<String> identityColumns;
@@ -23,9 +25,9 @@ final class RowReceipts {
         identityColumns = history.getQuery().family().getIdentityColumns();
         for (SubscriptionHistory.Receipt receipt : history.listReceipts()) {
             if (receipt.event() instanceof QueryEvent.Stable stable) {
-                addRows(stable.rows(), receipt.time(), stableTimesByIdentity);
+                addRows(stable.rows(), receipt.time(), true);
             } else if (receipt.event() instanceof QueryEvent.Tentative tentative) {
-                addRows(tentative.rows(), receipt.time(), tentativeTimesByIdentity);
+                addRows(tentative.rows(), receipt.time(), false);
                 tentativeSpans.add(tentative.from(), tentative.to());
             }
         }
@@ -38,13 +40,17 @@ final class RowReceipts {
         return times;
     }
 
-    private void addRows(Batch rows, long time, Long2LongOpenHashMap timesOfType) {
+    private void addRows(Batch rows, long time, boolean stable) {
         if (rows.isEmpty()) {
             return;
         }
         for (long identity : hashIdentities(rows)) {
             firstTimesByIdentity.putIfAbsent(identity, time);
-            timesOfType.putIfAbsent(identity, time);
+            if (stable) {
+                stableTimesByIdentity.putIfAbsent(identity, time);
+            } else {
+                tentativeBatchesByIdentity.putIfAbsent(identity, rows);
+            }
         }
         for (long rowHash : hashRows(rows)) {
             firstTimesByRow.putIfAbsent(rowHash, time);
@@ -71,6 +77,13 @@ final class RowReceipts {
         return firstTimesByRow.get(rowHash);
     }
 
+    /** Returns the first tentative row with this identity, or no rows. */
+    Batch findTentativeRow(long identity) {
+        Batch rows = tentativeBatchesByIdentity.getOrDefault(identity, Batch.EMPTY);
+        int row = LongArrayList.wrap(hashIdentities(rows)).indexOf(identity);
+        return row < 0 ? Batch.EMPTY : rows.gather(new int[] {row}, 1);
+    }
+
     /** Compares the tentative rows with the stable record, by identity. */
     TentativeAccuracy measureAccuracy() {
         long[] identities = hashIdentities(complete.rows());
@@ -78,10 +91,10 @@ final class RowReceipts {
         long stableCount = 0;
         for (int row = 0; row < identities.length; row++) {
             long resultTime = complete.rows().times()[row];
-            boolean wasTentative = tentativeTimesByIdentity.containsKey(identities[row]);
+            boolean wasTentative = tentativeBatchesByIdentity.containsKey(identities[row]);
             confirmedCount += wasTentative ? 1 : 0;
             stableCount += wasTentative || tentativeSpans.contains(resultTime, resultTime + 1) ? 1 : 0;
         }
-        return new TentativeAccuracy(tentativeTimesByIdentity.size(), stableCount, confirmedCount);
+        return new TentativeAccuracy(tentativeBatchesByIdentity.size(), stableCount, confirmedCount);
     }
 }

@@ -57,12 +57,13 @@ final class ViolationLog {
                 <= MAX_EXAMPLES_PER_SUBSCRIPTION_SECOND) {
             String line = String.format(
                     Locale.ROOT,
-                    "%s\t%s\t%.3f\t%s\t%s",
+                    "%s\t%s\t%.3f\t%s\t%s\t%s",
                     violation.kind(),
                     subscription,
                     (violation.dueTime() - startTime) / 1e9,
                     violation.latencyNanos() == Timestamps.END ? "" : violation.latencyNanos() / Timestamps.MILLISECOND,
-                    result.formatRow(violation.rows(), violation.row()));
+                    result.formatRow(violation.rows(), violation.row()),
+                    violation.tentativeRow().isEmpty() ? "" : result.formatRow(violation.tentativeRow(), 0));
             examplesByDueTime.add(Map.entry(violation.dueTime(), line));
         }
     }
@@ -95,7 +96,7 @@ final class ViolationLog {
     void writeExamples(Path file) throws IOException {
         examplesByDueTime.sort(Map.Entry.comparingByKey());
         try (BufferedWriter writer = Files.newBufferedWriter(file)) {
-            writer.write("kind\tsubscription\tdue_seconds\tlatency_ms\trow\n");
+            writer.write("kind\tsubscription\tdue_seconds\tlatency_ms\trequired_row\tfirst_tentative_row\n");
             for (Map.Entry<Long, String> example : examplesByDueTime) {
                 writer.write(example.getValue() + "\n");
             }
