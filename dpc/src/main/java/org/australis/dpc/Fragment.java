@@ -5,6 +5,7 @@ import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.OriginTimeline;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class Fragment {
     private final FragmentProgram program;
     private final SUnion union;
     private final OriginTimeline timeline;
+    private final LatenessDetector lateness;
     private final Backlog backlog;
     private final Output output;
     private final Reviser reviser;
@@ -77,6 +79,7 @@ public final class Fragment {
         this.backlog = backlog;
         this.output = output;
         timeline = union.getTimeline();
+        lateness = new LatenessDetector(environment.clock(), timeline);
         reviser = new Reviser(program);
         lastStableAdvanceNanos = environment.clock().monotonicNanos();
     }
@@ -138,7 +141,7 @@ public final class Fragment {
     /** Returns what must run now to keep the output fresh. */
     private @Nullable Work findForegroundWork() {
         long stableFrontier = stableLane.getOutputFrontier();
-        boolean isLate = timeline.isLate(stableFrontier, tentativeLane != null);
+        boolean isLate = lateness.isLate(stableFrontier, tentativeLane != null);
         if (tentativeLane != null) {
             if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
                 return Work.TENTATIVE;

@@ -15,6 +15,8 @@ import org.australis.core.time.Timestamps;
 
 /** A disk behind a page cache. It outlives the runs of its process. */
 public final class SimulatedDisk {
+    public static final long DEFAULT_CAPACITY_BYTES = 1L << 40;
+
     private static final long WRITEBACK_NANOS = 30 * Timestamps.SECOND;
 
     private record Rename(String source, String target, FileContent content) {}
@@ -24,7 +26,7 @@ public final class SimulatedDisk {
     private final NavigableMap<String, FileContent> files = new TreeMap<>();
     private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
     private final List<Rename> pendingRenames = new ArrayList<>();
-    private long capacityBytes = 1L << 40;
+    private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
     private long lastCompletionTime;
     private int powerLossCount;
@@ -42,6 +44,11 @@ public final class SimulatedDisk {
     /** Makes each sync and rename take between a quarter of {@code maxNanos} (initially 2 ms) and all of it. */
     public void setSyncLatency(long maxNanos) {
         maxSyncNanos = maxNanos;
+    }
+
+    /** Returns whether the capacity is below the default. */
+    public boolean isLimited() {
+        return capacityBytes < DEFAULT_CAPACITY_BYTES;
     }
 
     public long getUsedBytes() {
@@ -198,7 +205,7 @@ public final class SimulatedDisk {
         @Override
         public void append(byte[] bytes, int offset, int length) {
             // Summing the file sizes is slow, so an unlimited disk skips it.
-            if (capacityBytes < 1L << 40 && length > getUsableBytes()) {
+            if (isLimited() && length > getUsableBytes()) {
                 throw new UncheckedIOException(new IOException(path + ": No space left on device"));
             }
             requireOpen().append(bytes, offset, length);

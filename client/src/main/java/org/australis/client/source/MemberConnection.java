@@ -21,7 +21,7 @@ final class MemberConnection {
     private static final long MAX_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
 
     private static final long MAX_RECEIPT_DELAY_NANOS = 150 * Timestamps.MILLISECOND;
-    private static final long HEARTBEAT_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
+    private static final long HEARTBEAT_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
 
     /** Receives the events of both sessions. */
     interface Listener {

@@ -10,6 +10,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.OriginTimeline;
 import org.australis.protocol.feed.Segment;
@@ -27,6 +28,7 @@ final class EventSequencer {
     private final long holdNanos;
     private final Consumer<QueryEvent> listener;
     private final OriginTimeline timeline;
+    private final LatenessDetector lateness;
     /** The tentative spans that have been delivered and not undone. */
     private final SpanSet deliveredSpans = new SpanSet();
     /** The spans beyond the stable frontier whose current content has not been delivered. */
@@ -46,6 +48,7 @@ final class EventSequencer {
         this.backlog = backlog;
         this.listener = listener;
         timeline = new OriginTimeline(holdNanos);
+        lateness = new LatenessDetector(clock, timeline);
         stableFrontier = feed.getStableFrontier();
         lastProgressNanos = clock.monotonicNanos();
     }
@@ -98,7 +101,7 @@ final class EventSequencer {
     }
 
     private boolean isLate() {
-        return timeline.isLate(feed.getStableFrontier(), !deliveredSpans.isEmpty())
+        return lateness.isLate(feed.getStableFrontier(), !deliveredSpans.isEmpty())
                 || clock.monotonicNanos() - lastProgressNanos > holdNanos;
     }
 

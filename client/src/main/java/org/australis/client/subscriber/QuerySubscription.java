@@ -150,7 +150,9 @@ public final class QuerySubscription {
         @Override
         public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
             Objects.requireNonNull(sequencer).recordSegment(segment, changedSpans, originNanos);
-            stalledOn = isLive ? List.of() : stalledOn;
+            if (!stalledOn.isEmpty()) {
+                updateStall();
+            }
             deliverEvents();
         }
 
@@ -194,9 +196,7 @@ public final class QuerySubscription {
         receiver = current;
         current.poll(false);
         long frontier = currentFeed.getStableFrontier();
-        stalledOn = current.findStallCause(
-                Math.max(MIN_STALL_TIMEOUT_NANOS, description.maxDelayNanos() / 2),
-                describeOutput(description, MissingInput.Cause.ABSENT, frontier));
+        updateStall();
         deliverEvents();
         String failure = current.findFailure();
         long retainedFrom = current.findRetainedFrom();
@@ -212,6 +212,14 @@ public final class QuerySubscription {
                     AustralisException.Code.NOT_FOUND,
                     "the record of query " + queryName + " is retained from " + Timestamps.format(retainedFrom)
                             + ", but output from " + Timestamps.format(frontier) + " was requested"));
+        }
+    }
+
+    private void updateStall() {
+        if (query != null && receiver != null && feed != null) {
+            stalledOn = receiver.findStallCause(
+                    Math.max(MIN_STALL_TIMEOUT_NANOS, query.maxDelayNanos() / 2),
+                    describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
         }
     }
 

@@ -13,7 +13,7 @@ final class FragmentFailures {
 
     /** Returns whether running the fragment again would fail again, as opposed to a fault of this node's disk. */
     static boolean isPermanent(RuntimeException error) {
-        return !(error instanceof UncheckedIOException)
+        return !(error instanceof UncheckedIOException || error.getCause() instanceof UncheckedIOException)
                 && !hasCode(error, AustralisException.Code.UNAVAILABLE)
                 && !isCorruption(error);
     }

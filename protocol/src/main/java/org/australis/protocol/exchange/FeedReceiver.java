@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FeedReceiver {
     /** Three heartbeat intervals and some jitter. */
-    private static final long HEDGE_SILENCE_NANOS = 350 * Timestamps.MILLISECOND;
+    static final long HEDGE_SILENCE_NANOS = 350 * Timestamps.MILLISECOND;
 
     private static final long HEDGE_RELEASE_NANOS = Timestamps.SECOND;
     /** How long a tentative segment waits for the better version that another replica is likely to send. */
@@ -57,6 +57,7 @@ public final class FeedReceiver {
     private final Mode mode;
     private final Listener listener;
     private final BacklogFetcher fetcher;
+    private final StallDetector stallDetector = new StallDetector();
     private List<String> replicaNames = List.of();
     private List<Upstream> upstreams = List.of();
     private long checkpointTime = Timestamps.BEGINNING;
@@ -108,20 +109,11 @@ public final class FeedReceiver {
     }
 
     /**
-     * Returns an empty list if input can arrive. Otherwise returns what a replica is stalled on or, if none has been heard
-     * from within the timeout, {@code producer}.
+     * Returns an empty list if input can arrive, or if some has arrived that a source sent within the timeout. Otherwise
+     * returns what a replica is stalled on or, if all are silent, {@code producer}.
      */
     public List<MissingInput> findStallCause(long timeoutNanos, MissingInput producer) {
-        List<MissingInput> cause = List.of(producer);
-        for (Upstream upstream : upstreams) {
-            if (upstream.isConnecting() || upstream.isProducing(timeoutNanos)) {
-                return List.of();
-            }
-            if (upstream.isResponsive(timeoutNanos) && !upstream.getStalledOn().isEmpty()) {
-                cause = upstream.getStalledOn();
-            }
-        }
-        return cause;
+        return stallDetector.findCause(endpoint.monotonicNanos(), timeoutNanos, upstreams, producer);
     }
 
     /** Returns the reason if every replica has failed and their stable output has been received; otherwise null. */
@@ -163,6 +155,7 @@ public final class FeedReceiver {
     }
 
     void acceptLive(Segment segment, long originNanos, boolean isRevision) {
+        stallDetector.recordOrigin(originNanos);
         boolean hasTimeToWait = originNanos == OriginTimeline.NO_ORIGIN
                 || endpoint.monotonicNanos() - originNanos < WORSE_SEGMENT_DELAY_NANOS;
         if (!segment.isStable() && hasTimeToWait && isBetterVersionLikely(segment)) {
@@ -213,7 +206,7 @@ public final class FeedReceiver {
         return false;
     }
 
-    /** Subscribes to the replicas up to the first healthy one, or to one more if none is healthy. */
+    /** Subscribes to the replicas up to the first healthy one, or to all if none is healthy, since a whole region may have failed. */
     private void updateHedge(boolean isLagging) {
         int healthyIndex = 0;
         while (healthyIndex < upstreams.size() && (isLagging || !isHealthy(upstreams.get(healthyIndex)))) {
@@ -229,7 +222,7 @@ public final class FeedReceiver {
             }
         } else if (upstreams.size() < replicaNames.size()
                 && !upstreams.getLast().isConnecting()) {
-            subscribeToFirst(upstreams.size() + 1);
+            subscribeToFirst(replicaNames.size());
         }
     }
 

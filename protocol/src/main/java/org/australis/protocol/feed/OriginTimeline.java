@@ -64,12 +64,9 @@ public final class OriginTimeline {
         return overdueFrontier;
     }
 
-    /**
-     * Returns whether output beyond {@code stableFrontier} must be tentative. Output that is already tentative stays so
-     * until the frontier is well within the deadline, so that latency does not rise at the end of a correction.
-     */
-    public boolean isLate(long stableFrontier, boolean isTentative) {
-        return (isTentative ? lateFrontier : overdueFrontier) > stableFrontier;
+    /** Returns whether a boundary beyond {@code stableFrontier} is older than the deadline or, if {@code strict}, a quarter of it. */
+    boolean isLate(long stableFrontier, boolean strict) {
+        return (strict ? lateFrontier : overdueFrontier) > stableFrontier;
     }
 
     /** Returns the time before which input is backlog, or {@code Timestamps.END} if no input is recent. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The traffic between members that needs no primary: heartbeats, relayed commits and offers. */
 final class PeerGroup {
-    private static final long HEARTBEAT_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
+    private static final long HEARTBEAT_PERIOD_NANOS = 100 * Timestamps.MILLISECOND;
 
     private final Replica replica;
     private final Map<String, Peer> peers = new TreeMap<>();

@@ -25,7 +25,9 @@ import org.australis.core.time.Timestamps;
 public final class MemberView implements PartitionView {
     private static final long REPLAY_NANOS = 5 * Timestamps.SECOND;
     private static final int MAX_REPLAY_COUNT = 1 << 15;
-    private static final long SOURCE_TIMEOUT_NANOS = Timestamps.SECOND;
+    /** Long enough for a relayed heartbeat, and short enough to report a stall within a bound of 1 s. */
+    private static final long SOURCE_TIMEOUT_NANOS = 500 * Timestamps.MILLISECOND;
+
     private static final long RESULT_CACHE_BYTES = 8 << 20;
     private static final int RESULT_CACHE_COUNT = 16;
 

@@ -1,0 +1,116 @@
+package org.australis.simulation;
+
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.australis.client.admin.AdminClient;
+import org.australis.cluster.ClusterNode;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.Endpoints;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.testkit.SimulatedWorld;
+
+/** Real nodes and clients in a simulated world. An exception in any of their handlers fails the run. */
+public final class SimulatedCluster {
+    private static final String TOKEN = "simulation";
+    private static final long CALL_TIMEOUT_NANOS = 60 * Timestamps.SECOND;
+
+    private final SimulatedWorld world;
+    private final ClusterConfig config;
+    private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
+    private final AdminClient admin;
+
+    /** Starts the nodes and runs the world until all of them are ready. The admin client is in the first region. */
+    public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
+        this.world = world;
+        this.config = config;
+        for (ClusterConfig.Node node : config.nodes()) {
+            world.addProcess(node.name(), node.region()).start(environment -> {
+                ClusterNode clusterNode = new ClusterNode(Endpoints.create(
+                        node.name(),
+                        node.region(),
+                        config,
+                        environment,
+                        TOKEN,
+                        true,
+                        failure -> reportFailure(node.name(), failure)));
+                nodes.put(node.name(), clusterNode);
+                clusterNode.start();
+            });
+        }
+        admin = new AdminClient(createClient("admin", config.listRegions().getFirst()));
+        long deadline = world.getTime() + CALL_TIMEOUT_NANOS;
+        while (!await(admin.getStatus("")).ready()) {
+            if (world.getTime() > deadline) {
+                throw new AssertionError(world.describe("the cluster did not become ready"));
+            }
+            world.runFor(Timestamps.SECOND / 2);
+        }
+    }
+
+    public ClusterConfig getConfig() {
+        return config;
+    }
+
+    public AdminClient getAdmin() {
+        return admin;
+    }
+
+    /** Starts a client process. */
+    public Endpoint createClient(String name, String region) {
+        return Endpoints.create(
+                name, region, config, world.addProcess(name, region).start(), TOKEN, false, world::fail);
+    }
+
+    /** Runs the world until the statements have finished. */
+    public AdminMethods.SqlResponse executeSql(String sql) {
+        return await(admin.executeSql(sql));
+    }
+
+    public <T> T await(CompletableFuture<T> call) {
+        return world.await(call, CALL_TIMEOUT_NANOS);
+    }
+
+    /** Returns the newest copy of the catalog that any node has. */
+    public CatalogSnapshot getCatalog() {
+        return nodes.values().stream()
+                .map(node -> node.getCatalog().getSnapshot())
+                .max(Comparator.comparingLong(CatalogSnapshot::getVersion))
+                .orElseThrow();
+    }
+
+    /** Returns the current members of an ingest partition, primary first. */
+    public List<String> listMembers(String table, String region) {
+        String partitionName = new PartitionId(table, region).toString();
+        return Objects.requireNonNull(getCatalog().find(PartitionEntry.KIND, partitionName))
+                .members();
+    }
+
+    /** Returns the current replicas of a stage's first partition. A negative {@code stage} counts from the last. */
+    public List<String> listReplicas(String query, int stage) {
+        List<QueryEntry.StageAssignment> stages = Objects.requireNonNull(
+                        getCatalog().find(QueryEntry.KIND, query))
+                .stages();
+        return stages.get(Math.floorMod(stage, stages.size()))
+                .replicasByPartition()
+                .getFirst();
+    }
+
+    /** A handler may let the error of a full disk reset its session. */
+    private void reportFailure(String nodeName, Throwable failure) {
+        if (!(failure instanceof UncheckedIOException
+                && world.getProcess(nodeName).getDisk().isLimited())) {
+            world.fail(failure);
+        }
+    }
+}

@@ -1,0 +1,202 @@
+package org.australis.simulation;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.australis.client.subscriber.QuerySubscription;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.simulation.history.ClusterSample;
+import org.australis.simulation.history.ClusterSampler;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SourceHistory;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Correction;
+import org.australis.simulation.invariant.Invariant;
+import org.australis.simulation.workload.InputData;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Reference;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedDisk;
+import org.australis.testkit.SimulatedNetwork;
+import org.australis.testkit.SimulatedProcess;
+import org.australis.testkit.SimulatedWorld;
+
+/**
+ * A cluster under load. Create it, inject faults through {@link #getWorld} between calls of {@link #runFor}, and call
+ * {@link #verify}, which heals everything, closes the streams and checks the invariants.
+ */
+public final class Simulation {
+    private static final long WARM_UP_NANOS = 3 * Timestamps.SECOND;
+    private static final long COMPLETION_TIMEOUT_NANOS = 60 * Timestamps.SECOND;
+    private static final int MAX_REPORTED_VIOLATIONS = 8;
+
+    private final SimulatedWorld world;
+    private final Topology topology;
+    private final SimulatedCluster cluster;
+    private final ClusterSampler sampler;
+    private final Reference reference = new Reference();
+    private final NavigableMap<Integer, ClusterSample> samples = new TreeMap<>();
+    private final List<SourceHistory> sources = new ArrayList<>();
+    private final List<QuerySpec> queries = new ArrayList<>();
+    private final List<SubscriberHistory> subscribers = new ArrayList<>();
+    private final Map<String, Endpoint> subscriberEndpoints = new LinkedHashMap<>();
+    private boolean closing;
+
+    /** Starts a cluster with the default network. */
+    public Simulation(long seed, Topology topology, List<QuerySpec> queries) {
+        this(new SimulatedWorld(seed), topology, queries);
+    }
+
+    /** Starts a cluster, subscribes to each query in the first and the last region, and starts the load. */
+    public Simulation(SimulatedWorld world, Topology topology, List<QuerySpec> queries) {
+        this.world = world;
+        this.topology = topology;
+        cluster = new SimulatedCluster(world, topology.createConfig());
+        sampler = new ClusterSampler(world, cluster.getConfig());
+        cluster.executeSql(InputData.SCHEMA_SQL);
+        cluster.await(cluster.getAdmin().loadReferenceTable(InputData.LABELS, InputData.createLabels()));
+        createSources();
+        for (String region : List.of(
+                topology.listRegions().getFirst(), topology.listRegions().getLast())) {
+            subscriberEndpoints.computeIfAbsent(region, key -> cluster.createClient("subscriber-" + key, key));
+        }
+        queries.forEach(this::createQuery);
+        world.runFor(WARM_UP_NANOS);
+        scheduleTick();
+        world.runFor(WARM_UP_NANOS);
+    }
+
+    public SimulatedWorld getWorld() {
+        return world;
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return world.getNetwork();
+    }
+
+    public SimulatedCluster getCluster() {
+        return cluster;
+    }
+
+    /** Returns the event time that a perfect clock shows now. */
+    public long getEventTime() {
+        return SimulatedWorld.WALL_CLOCK_ORIGIN + world.getTime();
+    }
+
+    public List<SubscriberHistory> getSubscribers() {
+        return subscribers;
+    }
+
+    public SubscriberHistory getSubscriber(QuerySpec query, String region) {
+        return subscribers.stream()
+                .filter(subscriber -> subscriber.getQuery().equals(query)
+                        && subscriber.getProcessName().equals("subscriber-" + region))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Creates a query and its subscribers. Once the load has started, it needs {@code start = 'earliest'}. */
+    public void createQuery(QuerySpec query) {
+        cluster.executeSql(query.formatStatement());
+        queries.add(query);
+        subscriberEndpoints.values().forEach(endpoint -> subscribers.add(subscribe(endpoint, query)));
+    }
+
+    public void runFor(long durationNanos) {
+        world.runFor(durationNanos);
+    }
+
+    /** Ends all splits, delays, pauses and disk limits, and restarts the processes that are down. */
+    public void healAll() {
+        world.getNetwork().heal();
+        for (SimulatedProcess process : world.listProcesses()) {
+            world.getNetwork().setExtraDelay(process.getName(), 0);
+            process.getDisk().setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+            process.resume();
+            if (!process.isRunning()) {
+                process.restart();
+            }
+        }
+    }
+
+    /** Finishes the run and throws an {@code AssertionError} that names the seed if an invariant is violated. */
+    public History verify() {
+        History history = finish();
+        List<String> violations = Invariant.checkAll(history);
+        if (!violations.isEmpty()) {
+            throw new AssertionError("seed " + world.getSeed() + " has " + violations.size() + " violations\n"
+                    + violations.stream().limit(MAX_REPORTED_VIOLATIONS).collect(Collectors.joining("\n")));
+        }
+        return history;
+    }
+
+    private History finish() {
+        healAll();
+        world.runFor(Correction.BOUND_NANOS + Timestamps.SECOND);
+        closing = true;
+        runUntilComplete(subscribers);
+        Endpoint endpoint =
+                cluster.createClient("auditor", topology.listRegions().getFirst());
+        QuerySpec auditQuery =
+                new QuerySpec("audit", QueryTemplate.ALL_EVENTS, 10 * Timestamps.SECOND, List.of("start = 'earliest'"));
+        cluster.executeSql(auditQuery.formatStatement());
+        SubscriberHistory audit = subscribe(endpoint, auditQuery);
+        List<SubscriberHistory> replays =
+                queries.stream().map(query -> subscribe(endpoint, query)).toList();
+        runUntilComplete(Stream.concat(Stream.of(audit), replays.stream()).toList());
+        return new History(topology, samples, sources, subscribers, replays, audit, reference);
+    }
+
+    /** The invariants report a timeout. */
+    private void runUntilComplete(List<SubscriberHistory> histories) {
+        long deadline = world.getTime() + COMPLETION_TIMEOUT_NANOS;
+        do {
+            world.runFor(InputData.TICK_NANOS);
+        } while (world.getTime() < deadline
+                && (histories.stream().anyMatch(history -> history.getStableFrontier() != Timestamps.END)
+                        || sources.stream().anyMatch(source -> source.getOutstandingCount() > 0)));
+    }
+
+    private void createSources() {
+        StringBuilder sql = new StringBuilder();
+        for (int site = 0; site < topology.getSiteCount(); site++) {
+            for (String table : InputData.listTables(site)) {
+                String siteOption = table.equals(InputData.EVENTS) ? ", site = '" + site + "'" : "";
+                for (String stream : InputData.listStreams(table, site)) {
+                    sql.append("CREATE STREAM '%s' INTO %s WITH (region = '%s'%s);\n"
+                            .formatted(stream, table, topology.getRegionOfSite(site), siteOption));
+                }
+            }
+        }
+        cluster.executeSql(sql.toString());
+        InputData input = new InputData(world.getSeed());
+        for (int site = 0; site < topology.getSiteCount(); site++) {
+            Endpoint endpoint = cluster.createClient(Topology.getSourceName(site), topology.getRegionOfSite(site));
+            sources.add(new SourceHistory(endpoint, site, input, reference));
+        }
+    }
+
+    private SubscriberHistory subscribe(Endpoint endpoint, QuerySpec query) {
+        SubscriberHistory history = new SubscriberHistory(world, endpoint.name(), query);
+        new QuerySubscription(endpoint, query.name(), Timestamps.BEGINNING, history);
+        return history;
+    }
+
+    private void scheduleTick() {
+        world.schedule(InputData.TICK_NANOS - world.getTime() % InputData.TICK_NANOS, () -> {
+            int tick = InputData.getTick(getEventTime());
+            samples.put(tick, sampler.takeSample(tick, cluster.getCatalog()));
+            sources.forEach(source -> source.sendTick(tick - 1, closing));
+            if (!closing) {
+                scheduleTick();
+            }
+        });
+    }
+}

@@ -1,0 +1,39 @@
+package org.australis.simulation.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.australis.cluster.catalog.CatalogSnapshot;
+
+/**
+ * The state of the machines, the links and the placement at the start of one tick.
+ *
+ * @param activeProcesses the processes that run and are not paused
+ * @param liveProcesses the active processes that have had time to recover from their last fault
+ * @param blockedLinks the (sender, receiver) pairs that a split blocks or that are unusually slow
+ * @param componentIds equal for two processes if any traffic can pass between them, directly or through running nodes
+ * @param newAssignments the (query or partition name, node) pairs whose node may still be copying state
+ * @param faultFree whether all processes are active, no disk is limited and no link is blocked
+ */
+public record ClusterSample(
+        Set<String> activeProcesses,
+        Set<String> liveProcesses,
+        Set<List<String>> blockedLinks,
+        Map<String, Integer> componentIds,
+        Set<List<String>> newAssignments,
+        CatalogSnapshot catalog,
+        boolean faultFree) {
+    /** Returns whether both processes are live and the link between them works in both directions. */
+    public boolean isLinked(String first, String second) {
+        return liveProcesses.contains(first)
+                && liveProcesses.contains(second)
+                && (blockedLinks.isEmpty()
+                        || !(blockedLinks.contains(List.of(first, second))
+                                || blockedLinks.contains(List.of(second, first))));
+    }
+
+    public boolean isInSameComponent(String first, String second) {
+        return Objects.equals(componentIds.get(first), componentIds.get(second));
+    }
+}

@@ -1,0 +1,30 @@
+package org.australis.simulation.history;
+
+import java.util.List;
+import java.util.NavigableMap;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.Reference;
+import org.australis.simulation.workload.Row;
+import org.australis.simulation.workload.Topology;
+
+/**
+ * All that a finished simulation has recorded.
+ *
+ * @param samples by tick. The sources sent tick k just after sample k + 1.
+ * @param subscribers the subscriptions that ran while the sources were sending
+ * @param replays subscriptions from the beginning that started after all streams had closed
+ * @param audit the replay of a query, created after all faults, that selects all events from the ingest logs
+ */
+public record History(
+        Topology topology,
+        NavigableMap<Integer, ClusterSample> samples,
+        List<SourceHistory> sources,
+        List<SubscriberHistory> subscribers,
+        List<SubscriberHistory> replays,
+        SubscriberHistory audit,
+        Reference reference) {
+    /** Returns the result of a query over all input. */
+    public List<Row> computeExpectedRows(QuerySpec query) {
+        return reference.computeResult(query.template(), (site, tick) -> true);
+    }
+}

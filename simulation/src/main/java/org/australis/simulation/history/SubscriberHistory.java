@@ -1,0 +1,145 @@
+package org.australis.simulation.history;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.QueryListener;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.feed.FeedState;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.Row;
+import org.australis.testkit.SimulatedWorld;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Records the events of one subscription, each with the event time that a perfect clock showed on its arrival. */
+public final class SubscriberHistory implements QueryListener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SubscriberHistory.class);
+
+    /** An event. {@code rows} are those of a stable or tentative event. */
+    public record Receipt(long time, QueryEvent event, List<Row> rows) {
+        @Override
+        public String toString() {
+            String text = switch (event) {
+                case QueryEvent.Stable stable -> "stable " + formatSpan(stable.from(), stable.to());
+                case QueryEvent.Tentative tentative -> "tentative " + formatSpan(tentative.from(), tentative.to());
+                case QueryEvent.Undo undo -> "undo " + formatSpan(undo.from(), undo.to());
+                case QueryEvent.Status status -> status.state() + " " + status.missing();
+            };
+            return text + " received at " + Row.formatTime(time);
+        }
+
+        private static String formatSpan(long from, long to) {
+            return "[" + Row.formatTime(from) + ", " + Row.formatTime(to) + ")";
+        }
+    }
+
+    private final SimulatedWorld world;
+    private final String processName;
+    private final QuerySpec query;
+    private final long startTime;
+    private final List<Receipt> receipts = new ArrayList<>();
+    private final SpanSet tentativeSpans = new SpanSet();
+    private Schema schema = Schema.of();
+    private FeedState state = FeedState.STABLE;
+    private long stableFrontier = Timestamps.BEGINNING;
+
+    public SubscriberHistory(SimulatedWorld world, String processName, QuerySpec query) {
+        this.world = world;
+        this.processName = processName;
+        this.query = query;
+        startTime = getTime();
+    }
+
+    @Override
+    public void onStart(AdminMethods.QueryDescription description) {
+        schema = description.schema();
+    }
+
+    @Override
+    public void onEvent(QueryEvent event) {
+        Batch rows = Batch.EMPTY;
+        switch (event) {
+            case QueryEvent.Stable stable -> {
+                rows = stable.rows();
+                stableFrontier = stable.to();
+            }
+            case QueryEvent.Tentative tentative -> {
+                rows = tentative.rows();
+                tentativeSpans.add(tentative.from(), tentative.to());
+            }
+            case QueryEvent.Undo undo -> tentativeSpans.remove(undo.from(), undo.to());
+            case QueryEvent.Status status -> state = status.state();
+        }
+        receipts.add(new Receipt(getTime(), event, Row.listRows(rows, schema)));
+        LOGGER.debug(
+                "{}: {} {}",
+                query.name(),
+                receipts.getLast(),
+                receipts.getLast().rows());
+    }
+
+    @Override
+    public void onFailure(AustralisException error) {
+        world.fail(new AssertionError(this + " failed: " + error.getMessage(), error));
+    }
+
+    public String getProcessName() {
+        return processName;
+    }
+
+    public QuerySpec getQuery() {
+        return query;
+    }
+
+    public long getStartTime() {
+        return startTime;
+    }
+
+    public List<Receipt> getReceipts() {
+        return receipts;
+    }
+
+    public FeedState getState() {
+        return state;
+    }
+
+    public long getStableFrontier() {
+        return stableFrontier;
+    }
+
+    /** Returns whether the state is stable, no tentative span remains, and the frontier is within {@code max_delay}. */
+    public boolean isStableAndCurrent() {
+        return state == FeedState.STABLE
+                && tentativeSpans.isEmpty()
+                && stableFrontier >= getTime() - query.maxDelayNanos();
+    }
+
+    public List<Row> listRows(Class<? extends QueryEvent> eventType) {
+        return receipts.stream()
+                .filter(receipt -> eventType.isInstance(receipt.event()))
+                .flatMap(receipt -> receipt.rows().stream())
+                .toList();
+    }
+
+    /** Returns the number of events of a type that arrived at or after an event time. */
+    public long countEvents(Class<? extends QueryEvent> eventType, long fromTime) {
+        return receipts.stream()
+                .filter(receipt -> receipt.time() >= fromTime && eventType.isInstance(receipt.event()))
+                .count();
+    }
+
+    @Override
+    public String toString() {
+        return query.name() + " at " + processName;
+    }
+
+    private long getTime() {
+        return SimulatedWorld.WALL_CLOCK_ORIGIN + world.getTime();
+    }
+}

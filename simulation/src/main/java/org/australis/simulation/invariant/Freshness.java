@@ -1,0 +1,128 @@
+package org.australis.simulation.invariant;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.time.Timestamps;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.workload.InputData;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Row;
+
+/**
+ * Each row of the result over the reachable input arrives within {@code max_delay}, and nothing is tentative before the
+ * first fault.
+ *
+ * <p>Around a fault, some input may or may not arrive in time. A row is required only if it is in the result either way:
+ * because all other input in its lookback is cut off, or because the query's shape allows that conclusion.
+ */
+final class Freshness implements Invariant {
+    @Override
+    public void check(History history, Consumer<String> violations) {
+        for (SubscriberHistory subscriber : history.subscribers()) {
+            findEarlyTentativeOutput(history, subscriber)
+                    .or(() -> findLateRow(history, subscriber))
+                    .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
+        }
+    }
+
+    private static Optional<String> findEarlyTentativeOutput(History history, SubscriberHistory subscriber) {
+        if (subscriber.getStartTime() > InputData.getTickStart(history.samples().firstKey())) {
+            // A query that is created under load begins with a backlog.
+            return Optional.empty();
+        }
+        long firstFaultTime = history.samples().entrySet().stream()
+                .filter(entry -> !entry.getValue().faultFree())
+                .mapToLong(entry -> InputData.getTickStart(entry.getKey() - 1))
+                .findFirst()
+                .orElse(Timestamps.END);
+        return subscriber.getReceipts().stream()
+                .filter(receipt -> receipt.time() < firstFaultTime && receipt.event() instanceof QueryEvent.Tentative)
+                .findFirst()
+                .map(receipt -> receipt + " precedes the first fault");
+    }
+
+    private static Optional<String> findLateRow(History history, SubscriberHistory subscriber) {
+        Map<Row, Long> arrivalTimes = new HashMap<>();
+        for (SubscriberHistory.Receipt receipt : subscriber.getReceipts()) {
+            receipt.rows().forEach(row -> arrivalTimes.putIfAbsent(row, receipt.time()));
+        }
+        for (Row row : listRequiredRows(history, subscriber)) {
+            int sendTick = Math.min(
+                    InputData.getTick(row.time()) + 1, history.samples().lastKey());
+            long deadline =
+                    InputData.getTickStart(sendTick) + subscriber.getQuery().maxDelayNanos();
+            long arrivalTime = arrivalTimes.getOrDefault(row, Timestamps.END);
+            if (arrivalTime > deadline) {
+                return Optional.of("row " + row + " was due at " + Row.formatTime(deadline)
+                        + (arrivalTime == Timestamps.END
+                                ? " and never arrived"
+                                : " and arrived at " + Row.formatTime(arrivalTime)));
+            }
+        }
+        return Optional.empty();
+    }
+
+    static List<Row> listRequiredRows(History history, SubscriberHistory subscriber) {
+        QueryTemplate template = subscriber.getQuery().template();
+        Reachability reachability = new Reachability(history, subscriber);
+        int firstTick = history.samples().firstKey() - 1;
+        int lastTick = history.samples().lastKey() - 1;
+        List<BitSet> unreachableTicks = new ArrayList<>();
+        for (int site = 0; site < history.topology().getSiteCount(); site++) {
+            BitSet ticks = new BitSet();
+            for (int tick = firstTick; tick <= lastTick && template.readsSite(site); tick++) {
+                ticks.set(tick, !reachability.isReachable(site, tick));
+            }
+            unreachableTicks.add(ticks);
+        }
+        Set<Row> rowsOverAllInput = new HashSet<>(history.computeExpectedRows(subscriber.getQuery()));
+        List<Row> requiredRows = new ArrayList<>();
+        for (Row row : history.reference()
+                .computeResult(
+                        template, (site, tick) -> !unreachableTicks.get(site).get(tick))) {
+            int resultTick = Math.min(InputData.getTick(row.time()), lastTick);
+            int lookbackTick = InputData.getTick(Math.max(
+                    InputData.getTickStart(firstTick), Timestamps.subtract(row.time(), template.getLookbackNanos())));
+            boolean boundaryArrives = hasBoundary(template, unreachableTicks, resultTick);
+            if (row.time() >= subscriber.getStartTime()
+                    && boundaryArrives
+                    && ((template.getShape() != QueryTemplate.Shape.GENERAL && rowsOverAllInput.contains(row))
+                            || isOtherInputCutOff(reachability, unreachableTicks, lookbackTick, resultTick))) {
+                requiredRows.add(row);
+            }
+        }
+        return requiredRows;
+    }
+
+    /** Returns whether any site that the query reads was reachable at {@code resultTick}, so that time advances. */
+    private static boolean hasBoundary(QueryTemplate template, List<BitSet> unreachableTicks, int resultTick) {
+        return IntStream.range(0, unreachableTicks.size())
+                .anyMatch(site ->
+                        template.readsSite(site) && !unreachableTicks.get(site).get(resultTick));
+    }
+
+    private static boolean isOtherInputCutOff(
+            Reachability reachability, List<BitSet> unreachableTicks, int fromTick, int resultTick) {
+        for (int site = 0; site < unreachableTicks.size(); site++) {
+            BitSet ticks = unreachableTicks.get(site);
+            for (int tick = ticks.nextSetBit(fromTick);
+                    tick >= 0 && tick <= resultTick;
+                    tick = ticks.nextSetBit(tick + 1)) {
+                if (!reachability.isCutOff(site, tick, resultTick)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+}

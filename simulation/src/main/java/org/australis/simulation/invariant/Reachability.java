@@ -1,0 +1,165 @@
+package org.australis.simulation.invariant;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.simulation.history.ClusterSample;
+import org.australis.simulation.history.ClusterSampler;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.workload.InputData;
+import org.australis.simulation.workload.Topology;
+
+/** Decides from the samples which input must reach one subscriber in time, and which input cannot. */
+final class Reachability {
+    private final History history;
+    private final SubscriberHistory subscriber;
+    private final int delayTicks;
+    private final Map<Integer, BitSet> reachableSitesByTick = new HashMap<>();
+    private final Map<Integer, Map<String, Integer>> earliestArrivalsByTick = new HashMap<>();
+
+    Reachability(History history, SubscriberHistory subscriber) {
+        this.history = history;
+        this.subscriber = subscriber;
+        delayTicks = (int) Math.ceilDiv(subscriber.getQuery().maxDelayNanos(), InputData.TICK_NANOS);
+        Map<String, Integer> laterArrivals = Map.of();
+        for (Map.Entry<Integer, ClusterSample> entry :
+                history.samples().descendingMap().entrySet()) {
+            reachableSitesByTick.put(entry.getKey(), findReachableSites(entry.getValue()));
+            laterArrivals = findEarliestArrivals(entry.getKey(), entry.getValue(), laterArrivals);
+            earliestArrivalsByTick.put(entry.getKey(), laterArrivals);
+        }
+    }
+
+    /** Returns whether the site was reachable from when it sent {@code tick} until {@code max_delay} later. */
+    boolean isReachable(int site, int tick) {
+        for (int sampleTick = tick + 1; sampleTick <= tick + 1 + delayTicks; sampleTick++) {
+            BitSet sites = reachableSitesByTick.get(
+                    Math.min(sampleTick, history.samples().lastKey()));
+            if (sites == null || !sites.get(site)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether no sequence of hops can carry {@code tick} to the subscriber before {@code resultTick} is due. */
+    boolean isCutOff(int site, int tick, int resultTick) {
+        int arrivalTick =
+                earliestArrivalsByTick.getOrDefault(tick + 1, Map.of()).getOrDefault(Topology.getSourceName(site), 0);
+        return arrivalTick > resultTick + 2 + delayTicks;
+    }
+
+    /** Maps each process to the first tick at which what it holds at {@code tick} could reach the subscriber. */
+    private Map<String, Integer> findEarliestArrivals(
+            int tick, ClusterSample sample, Map<String, Integer> laterArrivals) {
+        Map<Integer, Integer> arrivalsByComponent = new HashMap<>();
+        sample.componentIds()
+                .forEach((process, componentId) -> arrivalsByComponent.merge(
+                        componentId,
+                        process.equals(subscriber.getProcessName())
+                                ? tick
+                                : laterArrivals.getOrDefault(process, tick + 1),
+                        Math::min));
+        Map<String, Integer> arrivals = new HashMap<>();
+        sample.componentIds()
+                .forEach((process, componentId) ->
+                        arrivals.put(process, arrivalsByComponent.getOrDefault(componentId, tick)));
+        return arrivals;
+    }
+
+    private BitSet findReachableSites(ClusterSample sample) {
+        QueryEntry query =
+                sample.catalog().find(QueryEntry.KIND, subscriber.getQuery().name());
+        return query == null
+                ? new BitSet()
+                : new PathSearch(sample, query)
+                        .findSitesThroughStage(
+                                subscriber.getProcessName(), query.stages().size() - 1);
+    }
+
+    /** Finds the sites from which working links lead through one live replica of every fragment. */
+    private final class PathSearch {
+        private record Replica(String node, int stage) {}
+
+        private final ClusterSample sample;
+        private final QueryEntry query;
+        private final Map<Replica, BitSet> sitesByReplica = new HashMap<>();
+
+        PathSearch(ClusterSample sample, QueryEntry query) {
+            this.sample = sample;
+            this.query = query;
+        }
+
+        BitSet findSitesThroughStage(String consumer, int stage) {
+            BitSet sites = createAllSites();
+            List<List<String>> fragments = query.stages().get(stage).replicasByPartition();
+            for (int partition = 0; partition < fragments.size(); partition++) {
+                BitSet fragmentSites = new BitSet();
+                for (String node : fragments.get(partition)) {
+                    if (isUsable(consumer, ClusterSampler.getFragmentName(query, stage, partition), node)) {
+                        fragmentSites.or(findSitesAtReplica(new Replica(node, stage)));
+                    }
+                }
+                sites.and(fragmentSites);
+            }
+            return sites;
+        }
+
+        private BitSet findSitesAtReplica(Replica replica) {
+            BitSet sites = sitesByReplica.get(replica);
+            if (sites == null) {
+                sites = createAllSites();
+                for (QueryPlan.StageInput input :
+                        query.plan().stages().get(replica.stage()).inputs()) {
+                    sites.and(
+                            input.scan()
+                                    ? findSitesThroughScan(
+                                            replica.node(),
+                                            query.plan()
+                                                    .scans()
+                                                    .get(input.index())
+                                                    .table())
+                                    : findSitesThroughStage(replica.node(), input.index()));
+                }
+                sitesByReplica.put(replica, sites);
+            }
+            return sites;
+        }
+
+        private BitSet findSitesThroughScan(String consumer, String table) {
+            BitSet sites = createAllSites();
+            for (int site = 0; site < history.topology().getSiteCount(); site++) {
+                if (InputData.listTables(site).contains(table)) {
+                    String source = Topology.getSourceName(site);
+                    String partitionName =
+                            new PartitionId(table, history.topology().getRegionOfSite(site)).toString();
+                    PartitionEntry partition =
+                            Objects.requireNonNull(sample.catalog().find(PartitionEntry.KIND, partitionName));
+                    sites.set(
+                            site,
+                            partition.members().stream()
+                                    .anyMatch(member -> sample.isLinked(source, member)
+                                            && isUsable(consumer, partitionName, member)));
+                }
+            }
+            return sites;
+        }
+
+        private boolean isUsable(String consumer, String role, String node) {
+            return sample.isLinked(consumer, node) && !sample.newAssignments().contains(List.of(role, node));
+        }
+
+        private BitSet createAllSites() {
+            BitSet sites = new BitSet();
+            sites.set(0, history.topology().getSiteCount());
+            return sites;
+        }
+    }
+}

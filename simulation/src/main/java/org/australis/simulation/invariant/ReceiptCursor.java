@@ -1,0 +1,51 @@
+package org.australis.simulation.invariant;
+
+import java.util.List;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.feed.FeedState;
+import org.australis.simulation.history.SubscriberHistory;
+
+/** Replays a subscriber's history to give its status and stable frontier at increasing times. */
+final class ReceiptCursor {
+    private final List<SubscriberHistory.Receipt> receipts;
+    private int nextIndex;
+    private boolean awaitsOutput;
+    private long resumptionTime = Timestamps.BEGINNING;
+    private QueryEvent.Status status = new QueryEvent.Status(FeedState.STABLE, List.of());
+    private long stableFrontier = Timestamps.BEGINNING;
+
+    ReceiptCursor(SubscriberHistory subscriber) {
+        receipts = subscriber.getReceipts();
+    }
+
+    void advanceTo(long time) {
+        while (nextIndex < receipts.size() && receipts.get(nextIndex).time() <= time) {
+            SubscriberHistory.Receipt receipt = receipts.get(nextIndex++);
+            if (receipt.event() instanceof QueryEvent.Status newStatus) {
+                awaitsOutput |= newStatus.state() == FeedState.STALLED;
+            } else if (awaitsOutput) {
+                awaitsOutput = false;
+                resumptionTime = receipt.time();
+            }
+            switch (receipt.event()) {
+                case QueryEvent.Status newStatus -> status = newStatus;
+                case QueryEvent.Stable stable -> stableFrontier = stable.to();
+                default -> {}
+            }
+        }
+    }
+
+    QueryEvent.Status getStatus() {
+        return status;
+    }
+
+    /** Returns when output last arrived after a STALLED status. */
+    long getResumptionTime() {
+        return resumptionTime;
+    }
+
+    long getStableFrontier() {
+        return stableFrontier;
+    }
+}

@@ -1,0 +1,56 @@
+package org.australis.simulation.invariant;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.time.Timestamps;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.workload.Row;
+
+/** Stable spans are contiguous and complete, and their rows equal the reference bit for bit and in order. */
+final class StableOutput implements Invariant {
+    @Override
+    public void check(History history, Consumer<String> violations) {
+        for (SubscriberHistory subscriber : history.subscribers()) {
+            findViolation(subscriber, history.computeExpectedRows(subscriber.getQuery()))
+                    .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
+        }
+    }
+
+    static Optional<String> findViolation(SubscriberHistory subscriber, List<Row> expectedRows) {
+        long frontier = Timestamps.BEGINNING;
+        int nextRow = 0;
+        for (SubscriberHistory.Receipt receipt : subscriber.getReceipts()) {
+            if (receipt.event() instanceof QueryEvent.Stable stable) {
+                if (stable.from() != frontier || stable.to() <= frontier) {
+                    return Optional.of(receipt + " does not continue from " + Row.formatTime(frontier));
+                }
+                frontier = stable.to();
+                int firstRow = nextRow;
+                while (nextRow < expectedRows.size()
+                        && expectedRows.get(nextRow).time() < frontier) {
+                    nextRow++;
+                }
+                List<Row> expected = expectedRows.subList(firstRow, nextRow);
+                if (!receipt.rows().equals(expected)) {
+                    return Optional.of(receipt + " " + describeDifference(receipt.rows(), expected));
+                }
+            }
+        }
+        return frontier == Timestamps.END
+                ? Optional.empty()
+                : Optional.of("the stable output ends at " + Row.formatTime(frontier));
+    }
+
+    private static String describeDifference(List<Row> actual, List<Row> expected) {
+        int index = 0;
+        while (index < Math.min(actual.size(), expected.size())
+                && actual.get(index).equals(expected.get(index))) {
+            index++;
+        }
+        return "has " + (index < actual.size() ? actual.get(index) : "no row") + " at index " + index + ", expected "
+                + (index < expected.size() ? expected.get(index) : "no row");
+    }
+}

@@ -1,0 +1,173 @@
+package org.australis.simulation.invariant;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.FeedState;
+import org.australis.simulation.history.ClusterSample;
+import org.australis.simulation.history.ClusterSampler;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.workload.InputData;
+import org.australis.simulation.workload.Row;
+import org.australis.simulation.workload.Topology;
+
+/**
+ * A subscriber learns within {@code max_delay} that input is missing or that none reaches it, and each tentative row
+ * is true for a subset of the input. The latter is checked for monotonic and masked queries.
+ */
+final class Stall implements Invariant {
+    /** Whether input can reach the subscriber. */
+    private record Supply(boolean any, boolean all) {
+        static final Supply NO_INPUTS = new Supply(false, true);
+
+        Supply combine(Supply other) {
+            return new Supply(any || other.any, all && other.all);
+        }
+    }
+
+    @Override
+    public void check(History history, Consumer<String> violations) {
+        for (SubscriberHistory subscriber : history.subscribers()) {
+            findUnreportedStall(history, subscriber)
+                    .or(() -> findUntrueRow(history, subscriber))
+                    .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
+        }
+    }
+
+    private static Optional<String> findUnreportedStall(History history, SubscriberHistory subscriber) {
+        ReceiptCursor cursor = new ReceiptCursor(subscriber);
+        Map<String, Set<String>> formerReplicas = new HashMap<>();
+        long lastAnyTime = subscriber.getStartTime();
+        long lastAllTime = subscriber.getStartTime();
+        // A fault begins up to one tick after the last sample without it.
+        long boundNanos = subscriber.getQuery().maxDelayNanos() + InputData.TICK_NANOS;
+        for (Map.Entry<Integer, ClusterSample> entry : history.samples().entrySet()) {
+            long now = InputData.getTickStart(entry.getKey());
+            QueryEntry query = entry.getValue()
+                    .catalog()
+                    .find(QueryEntry.KIND, subscriber.getQuery().name());
+            if (query == null || now < subscriber.getStartTime()) {
+                continue;
+            }
+            Supply supply = new SupplySearch(history.topology(), entry.getValue(), subscriber, query, formerReplicas)
+                    .findStageSupply(query.stages().size() - 1);
+            lastAnyTime = supply.any() ? now : lastAnyTime;
+            lastAllTime = supply.all() ? now : lastAllTime;
+            cursor.advanceTo(now);
+            QueryEvent.Status status = cursor.getStatus();
+            // Input that a paused node had buffered may end a stall that has been reported.
+            lastAnyTime = Math.max(lastAnyTime, cursor.getResumptionTime());
+            if (now - lastAnyTime >= boundNanos && status.state() != FeedState.STALLED) {
+                return describe("no input", lastAnyTime, now, status);
+            }
+            if (now - lastAllTime >= boundNanos
+                    && status.state() != FeedState.STALLED
+                    && (status.state() == FeedState.STABLE || status.missing().isEmpty())) {
+                return describe("only part of the input", lastAllTime, now, status);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<String> describe(String subject, long sinceTime, long now, QueryEvent.Status status) {
+        return Optional.of(subject + " is reachable since " + Row.formatTime(sinceTime) + ", but at "
+                + Row.formatTime(now) + " the status is " + status);
+    }
+
+    private static Optional<String> findUntrueRow(History history, SubscriberHistory subscriber) {
+        List<Row> expectedRows = history.computeExpectedRows(subscriber.getQuery());
+        Predicate<List<Row>> containsOnlyTrueRows = switch (subscriber
+                .getQuery()
+                .template()
+                .getShape()) {
+            case MONOTONIC -> {
+                Map<Row, Long> expectedCounts = countRows(expectedRows);
+                yield rows -> countRows(rows).entrySet().stream()
+                        .allMatch(entry -> entry.getValue() <= expectedCounts.getOrDefault(entry.getKey(), 0L));
+            }
+            case MASKED -> {
+                Map<Row, Long> expectedMasks =
+                        expectedRows.stream().collect(Collectors.toMap(Stall::getGroup, row -> getLong(row, 2)));
+                yield rows -> rows.stream().map(Stall::getGroup).distinct().count() == rows.size()
+                        && rows.stream()
+                                .allMatch(row -> Long.bitCount(getLong(row, 2)) == getLong(row, 1)
+                                        && (getLong(row, 2) & ~expectedMasks.getOrDefault(getGroup(row), 0L)) == 0);
+            }
+            case CONVEX, GENERAL -> rows -> true;
+        };
+        return subscriber.getReceipts().stream()
+                .filter(receipt ->
+                        receipt.event() instanceof QueryEvent.Tentative && !containsOnlyTrueRows.test(receipt.rows()))
+                .findFirst()
+                .map(receipt -> receipt + " is not the result of any subset of the input: " + receipt.rows());
+    }
+
+    private static Map<Row, Long> countRows(List<Row> rows) {
+        return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+    }
+
+    private static Row getGroup(Row row) {
+        return new Row(row.time(), row.values().subList(0, 1));
+    }
+
+    private static long getLong(Row row, int column) {
+        return (Long) Objects.requireNonNull(row.values().get(column));
+    }
+
+    /** Overestimates the supply. An evicted replica may go on serving, so every former replica counts. */
+    private record SupplySearch(
+            Topology topology,
+            ClusterSample sample,
+            SubscriberHistory subscriber,
+            QueryEntry query,
+            Map<String, Set<String>> formerReplicas) {
+        Supply findStageSupply(int stage) {
+            Supply inputs = Supply.NO_INPUTS;
+            for (QueryPlan.StageInput input : query.plan().stages().get(stage).inputs()) {
+                inputs = inputs.combine(
+                        input.scan()
+                                ? findScanSupply(
+                                        query.plan().scans().get(input.index()).table())
+                                : findStageSupply(input.index()));
+            }
+            Supply supply = Supply.NO_INPUTS;
+            List<List<String>> fragments = query.stages().get(stage).replicasByPartition();
+            for (int partition = 0; partition < fragments.size(); partition++) {
+                Set<String> replicas = formerReplicas.computeIfAbsent(
+                        ClusterSampler.getFragmentName(query, stage, partition), key -> new HashSet<>());
+                replicas.addAll(fragments.get(partition));
+                supply = supply.combine(
+                        replicas.stream().anyMatch(this::isAvailable) ? inputs : new Supply(false, false));
+            }
+            return supply;
+        }
+
+        private Supply findScanSupply(String table) {
+            Supply supply = Supply.NO_INPUTS;
+            for (int site = 0; site < topology.getSiteCount(); site++) {
+                if (InputData.listTables(site).contains(table)
+                        && subscriber.getQuery().template().readsSite(site)) {
+                    boolean available = isAvailable(Topology.getSourceName(site));
+                    supply = supply.combine(new Supply(available, available));
+                }
+            }
+            return supply;
+        }
+
+        private boolean isAvailable(String process) {
+            return sample.activeProcesses().contains(process)
+                    && sample.isInSameComponent(process, subscriber.getProcessName());
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package org.australis.simulation.random;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.simulation.Simulation;
+import org.australis.simulation.history.History;
+import org.australis.simulation.invariant.Correction;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedWorld;
+
+/** A simulation whose topology, network, queries and faults are all drawn from one seed. */
+public final class RandomSimulation {
+    private static final long MILLISECOND = Timestamps.MILLISECOND;
+
+    private final SimulatedWorld world;
+    private final SplittableRandom random;
+    private final List<FaultKind> faultKinds;
+    private final List<String> script = new ArrayList<>();
+
+    /** Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults. */
+    public RandomSimulation(long seed, List<FaultKind> faultKinds) {
+        world = new SimulatedWorld(seed);
+        random = world.createRandom();
+        this.faultKinds = faultKinds;
+    }
+
+    public RandomSimulation(long seed) {
+        this(seed, List.of(FaultKind.values()));
+    }
+
+    public SimulatedWorld getWorld() {
+        return world;
+    }
+
+    /** Runs and verifies the simulation. A failure names the seed and lists the set-up and the faults. */
+    public History run() {
+        try {
+            Topology topology = new Topology(random.nextInt(2, 6), random.nextInt(2, 4), random.nextInt(1, 3));
+            script.add(topology.toString());
+            configureNetwork(topology);
+            List<QuerySpec> queries = IntStream.range(0, random.nextInt(1, 5))
+                    .mapToObj(this::drawQuery)
+                    .toList();
+            Simulation simulation = new Simulation(world, topology, queries);
+            script.add(describePlacement(simulation.getCluster().getCatalog()));
+            FaultInjector injector = new FaultInjector(world, topology, random);
+            for (int episode = random.nextInt(1, 4); episode > 0 && !faultKinds.isEmpty(); episode--) {
+                runEpisode(injector);
+            }
+            return simulation.verify();
+        } catch (RuntimeException | AssertionError failure) {
+            throw new AssertionError(
+                    failure.getMessage() + "\n  " + String.join("\n  ", script) + "\n  reproduce with seed "
+                            + world.getSeed(),
+                    failure);
+        }
+    }
+
+    private void configureNetwork(Topology topology) {
+        List<String> regions = topology.listRegions();
+        for (int first = 0; first < regions.size(); first++) {
+            for (int second = 0; second < first; second++) {
+                world.getNetwork()
+                        .setRoundTrip(regions.get(first), regions.get(second), random.nextInt(10, 150) * MILLISECOND);
+            }
+        }
+    }
+
+    private QuerySpec drawQuery(int index) {
+        QueryTemplate template = pick(List.of(QueryTemplate.values()));
+        String placement = pick(List.of("fused", "fused", "staged", "scattered"));
+        boolean tightBound = placement.equals("fused") && random.nextInt(3) == 0;
+        List<String> options = List.of(
+                "placement = '" + placement + "'", "parallelism = " + pick(List.of(1, 1, 2, 3)), "replicas = 2");
+        QuerySpec query = new QuerySpec("query_" + index, template, (tightBound ? 1 : 3) * Timestamps.SECOND, options);
+        script.add(query.name() + ": " + template + ", max_delay = " + (tightBound ? 1 : 3) + " s, " + options);
+        return query;
+    }
+
+    /**
+     * Runs up to three overlapping faults. The next episode may begin during the correction, except after a lost disk:
+     * the promises need one replica of everything to survive.
+     */
+    private void runEpisode(FaultInjector injector) {
+        long durationNanos = 0;
+        boolean erasesDisk = false;
+        for (int faultCount = pick(List.of(1, 1, 2, 3)); faultCount > 0; faultCount--) {
+            FaultKind kind = pick(faultKinds);
+            if (kind == FaultKind.EMPTY_DISK && erasesDisk) {
+                continue;
+            }
+            erasesDisk |= kind == FaultKind.EMPTY_DISK;
+            long startDelay = random.nextInt(5000) * MILLISECOND;
+            long faultNanos = random.nextInt(200, pick(List.of(3000, 12_000, 40_000))) * MILLISECOND;
+            durationNanos = Math.max(durationNanos, startDelay + faultNanos);
+            world.schedule(startDelay, () -> {
+                FaultInjector.Fault fault = injector.startFault(kind);
+                script.add(String.format(
+                        Locale.ROOT,
+                        "%.3f to %.3f: %s %s",
+                        world.getTime() / 1e9,
+                        (world.getTime() + faultNanos) / 1e9,
+                        kind,
+                        fault.description()));
+                world.schedule(faultNanos, fault.repair());
+            });
+        }
+        world.runFor(durationNanos + (erasesDisk ? Correction.BOUND_NANOS : random.nextInt(8000) * MILLISECOND));
+    }
+
+    private static String describePlacement(CatalogSnapshot catalog) {
+        Stream<String> partitions =
+                catalog.list(PartitionEntry.KIND).stream().map(entry -> entry.id() + " " + entry.members());
+        Stream<String> queries = catalog.list(QueryEntry.KIND).stream()
+                .map(entry -> entry.name() + " "
+                        + entry.stages().stream()
+                                .map(QueryEntry.StageAssignment::replicasByPartition)
+                                .toList());
+        return Stream.concat(partitions, queries).collect(Collectors.joining("; "));
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

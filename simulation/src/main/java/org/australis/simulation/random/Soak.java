@@ -1,0 +1,39 @@
+package org.australis.simulation.random;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.slf4j.LoggerFactory;
+
+/** Runs a range of random simulations on all cores: {@code Soak FIRST_SEED SEED_COUNT [FAULT_KIND ...]}. */
+public final class Soak {
+    private Soak() {}
+
+    public static void main(String[] arguments) {
+        if (arguments.length < 2) {
+            System.err.println("usage: Soak FIRST_SEED SEED_COUNT [FAULT_KIND ...], with kinds from "
+                    + List.of(FaultKind.values()));
+            System.exit(2);
+        }
+        long firstSeed = Long.parseLong(arguments[0]);
+        long seedCount = Long.parseLong(arguments[1]);
+        List<FaultKind> faultKinds = arguments.length == 2
+                ? List.of(FaultKind.values())
+                : Arrays.stream(arguments).skip(2).map(FaultKind::valueOf).toList();
+        AtomicInteger failureCount = new AtomicInteger();
+        LongStream.range(firstSeed, firstSeed + seedCount).parallel().forEach(seed -> {
+            try {
+                new RandomSimulation(seed, faultKinds).run();
+            } catch (AssertionError failure) {
+                failureCount.incrementAndGet();
+                System.out.println("FAILED " + failure.getMessage());
+                if (seedCount == 1) {
+                    LoggerFactory.getLogger(Soak.class).error("The failure of seed {}", seed, failure);
+                }
+            }
+        });
+        System.out.println(failureCount + " of " + seedCount + " seeds failed");
+        System.exit(failureCount.get() == 0 ? 0 : 1);
+    }
+}

@@ -1,0 +1,2 @@
+/** Seeded random simulations and the soak command. */
+package org.australis.simulation.random;

@@ -1,0 +1,110 @@
+package org.australis.simulation.workload;
+
+import java.util.concurrent.TimeUnit;
+
+/** Queries over {@link InputData} that together use every kind of operator. */
+public enum QueryTemplate {
+    ALL_EVENTS(Shape.MONOTONIC, 0, "SELECT * FROM events"),
+    /** Emits equal rows. */
+    PROJECTION(Shape.MONOTONIC, 0, "SELECT cell / 3 AS cell_group FROM events WHERE amount > 20"),
+    UNION(Shape.MONOTONIC, 0, "SELECT id, cell FROM events WHERE cell < 2 UNION ALL SELECT id, cell FROM notices"),
+    REFERENCE_JOIN(Shape.MONOTONIC, 0, "SELECT e.id, l.label FROM events e JOIN labels l ON e.cell = l.cell"),
+    SELF_JOIN(Shape.MONOTONIC, 200, """
+            SELECT a.id AS first_id, b.id AS second_id FROM events a JOIN events b
+              ON a.cell = b.cell AND a.id < b.id
+             AND b.ts BETWEEN a.ts - INTERVAL '0.2' SECOND AND a.ts + INTERVAL '0.2' SECOND"""),
+    TUMBLE(Shape.MASKED, 500, """
+            SELECT cell, COUNT(*) AS row_count, SUM(row_mask) AS mask_sum, SUM(amount) AS total,
+                   COUNT(DISTINCT site) AS site_count
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))
+            GROUP BY window_start, window_end, cell"""),
+    HOP(Shape.MASKED, 500, """
+            SELECT cell, COUNT(*) AS row_count, SUM(row_mask) AS mask_sum, AVG(amount) AS mean
+            FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND, INTERVAL '0.5' SECOND))
+            GROUP BY window_start, window_end, cell"""),
+    /** The only query that reads just one site. */
+    FIRST_SITE(Shape.MASKED, 250, """
+            SELECT cell, COUNT(*) AS row_count, SUM(row_mask) AS mask_sum
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.25' SECOND))
+            WHERE site = 0 GROUP BY window_start, window_end, cell"""),
+    LONG_HOP(Shape.CONVEX, 10_000, """
+            SELECT cell, COUNT(*) AS row_count, MAX(amount) AS peak
+            FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '10' SECOND))
+            GROUP BY window_start, window_end, cell"""),
+    SESSION(Shape.CONVEX, Long.MAX_VALUE, """
+            SELECT cell, window_start, COUNT(*) AS row_count
+            FROM TABLE(SESSION(TABLE events PARTITION BY cell, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+            GROUP BY window_start, window_end, cell"""),
+    TOP_N(Shape.CONVEX, 1000, """
+            SELECT id, amount, row_rank
+            FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY amount DESC, id) AS row_rank
+                  FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND)))
+            WHERE row_rank <= 3"""),
+    OVER(Shape.CONVEX, 2000, """
+            SELECT id, COUNT(*) OVER (PARTITION BY cell ORDER BY ts
+                                      RANGE BETWEEN INTERVAL '2' SECOND PRECEDING AND CURRENT ROW) AS row_count
+            FROM events"""),
+    LEFT_JOIN(Shape.CONVEX, 1100, """
+            SELECT e.id, n.id AS notice_id FROM events e LEFT JOIN notices n
+              ON e.cell = n.cell AND n.ts BETWEEN e.ts - INTERVAL '1' SECOND AND e.ts + INTERVAL '0.1' SECOND"""),
+    ANTI_JOIN(Shape.CONVEX, 300, """
+            SELECT e.id FROM events e WHERE NOT EXISTS (
+              SELECT 1 FROM events v WHERE v.cell = e.cell AND v.amount > 80
+                AND v.ts BETWEEN e.ts - INTERVAL '0.15' SECOND AND e.ts + INTERVAL '0.15' SECOND)"""),
+    /** Four stateful operators in a chain. */
+    PIPELINE(Shape.GENERAL, 3000, """
+            WITH counts AS (
+              SELECT window_start AS ts, cell, COUNT(*) AS row_count
+              FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+              GROUP BY window_start, window_end, cell),
+            history AS (
+              SELECT ts, cell, SUM(row_count) OVER (PARTITION BY cell ORDER BY ts
+                       RANGE BETWEEN INTERVAL '1' SECOND PRECEDING AND CURRENT ROW) AS recent_count
+              FROM counts),
+            summary AS (
+              SELECT window_start, window_end, cell, MAX(recent_count) AS peak_count
+              FROM TABLE(TUMBLE(TABLE history, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))
+              GROUP BY window_start, window_end, cell)
+            SELECT cell, peak_count, row_rank
+            FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end
+                                               ORDER BY peak_count DESC, cell) AS row_rank FROM summary)
+            WHERE row_rank <= 2""");
+
+    /** How the result depends on the set of input rows. Each shape also has the properties of the later ones. */
+    public enum Shape {
+        /** More input only adds rows. */
+        MONOTONIC,
+        /** The first columns are a cell, a row count and a sum of {@code row_mask}. */
+        MASKED,
+        /** A row of the results over two nested inputs is also in the result over any input between them. */
+        CONVEX,
+        GENERAL
+    }
+
+    private final Shape shape;
+    private final long lookbackMillis;
+    private final String select;
+
+    QueryTemplate(Shape shape, long lookbackMillis, String select) {
+        this.shape = shape;
+        this.lookbackMillis = lookbackMillis;
+        this.select = select;
+    }
+
+    public Shape getShape() {
+        return shape;
+    }
+
+    /** Returns how far before a row's result time its input can lie. It is stated here, not taken from the planner. */
+    public long getLookbackNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(lookbackMillis);
+    }
+
+    public String getSelect() {
+        return select;
+    }
+
+    public boolean readsSite(int site) {
+        return this != FIRST_SITE || site == 0;
+    }
+}

@@ -1,0 +1,108 @@
+package org.australis.simulation.invariant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.simulation.Simulation;
+import org.australis.simulation.history.History;
+import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.history.SubscriberHistory.Receipt;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Row;
+import org.australis.simulation.workload.Topology;
+import org.junit.jupiter.api.Test;
+
+/** Each invariant must reject a real history after one deliberate change. */
+class InvariantTest {
+    private static final QuerySpec QUERY = QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r1,r3'");
+
+    private final History history = runRegionSplit();
+    private final SubscriberHistory subscriber = history.subscribers().getFirst();
+    private final List<Receipt> receipts = subscriber.getReceipts();
+
+    @Test
+    void missingStableRowViolatesStableOutput() {
+        findFirstWithRows(receipts, QueryEvent.Stable.class).rows().removeFirst();
+        assertViolation("StableOutput", "expected");
+    }
+
+    @Test
+    void missingIngestRowViolatesNoLoss() {
+        findFirstWithRows(history.audit().getReceipts(), QueryEvent.Stable.class)
+                .rows()
+                .removeFirst();
+        assertViolation("NoLoss", "the ingest logs");
+    }
+
+    @Test
+    void missingUndoViolatesCorrection() {
+        receipts.removeIf(receipt -> receipt.event() instanceof QueryEvent.Undo);
+        assertViolation("Correction", "overlaps");
+    }
+
+    @Test
+    void slowCorrectionViolatesCorrection() {
+        long splitTime = findFirstWithRows(receipts, QueryEvent.Tentative.class).time();
+        receipts.replaceAll(receipt -> receipt.time() > splitTime ? delay(receipt, 16 * SECOND) : receipt);
+        assertViolation("Correction", "the last fault ended");
+    }
+
+    @Test
+    void lateTentativeRowViolatesFreshness() {
+        receipts.replaceAll(
+                receipt -> receipt.event() instanceof QueryEvent.Tentative ? delay(receipt, 3 * SECOND) : receipt);
+        assertViolation("Freshness", "was due");
+    }
+
+    @Test
+    void missingStatusViolatesStall() {
+        receipts.removeIf(receipt -> receipt.event() instanceof QueryEvent.Status);
+        assertViolation("Stall", "only part of the input");
+    }
+
+    @Test
+    void doubleCountedTentativeRowViolatesStall() {
+        List<Object> values = findFirstWithRows(receipts, QueryEvent.Tentative.class)
+                .rows()
+                .getFirst()
+                .values();
+        values.set(1, (Long) values.get(1) + 1);
+        assertViolation("Stall", "any subset");
+    }
+
+    @Test
+    void freshnessRequiresMostRowsOfASplit() {
+        Set<Row> tentativeRows = new HashSet<>(subscriber.listRows(QueryEvent.Tentative.class));
+        assertThat(Freshness.listRequiredRows(history, subscriber).stream().filter(tentativeRows::contains))
+                .hasSizeGreaterThan(tentativeRows.size() * 3 / 4);
+    }
+
+    private static History runRegionSplit() {
+        Simulation simulation = new Simulation(1, new Topology(3, 2, 1), List.of(QUERY));
+        simulation.getNetwork().isolate("r2");
+        simulation.runFor(30 * SECOND);
+        return simulation.verify();
+    }
+
+    private static Receipt findFirstWithRows(List<Receipt> receipts, Class<? extends QueryEvent> eventType) {
+        return receipts.stream()
+                .filter(receipt ->
+                        eventType.isInstance(receipt.event()) && !receipt.rows().isEmpty())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static Receipt delay(Receipt receipt, long delayNanos) {
+        return new Receipt(receipt.time() + delayNanos, receipt.event(), receipt.rows());
+    }
+
+    private void assertViolation(String invariantName, String expectedText) {
+        assertThat(Invariant.checkAll(history))
+                .anyMatch(violation -> violation.startsWith(invariantName) && violation.contains(expectedText));
+    }
+}
