@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the segments that a primary has logged, until an announcement shows whether their positions are committed. */
@@ -26,6 +27,10 @@ final class CommitTracker {
         this.resender = resender;
     }
 
+    boolean isEmpty() {
+        return verdicts.isEmpty();
+    }
+
     void addSegment(PendingSegment segment, LogPosition position, @Nullable AustralisException refusal) {
         verdicts.put(new Key(position, segment.id), new Verdict(segment, refusal));
         settleSegments();
@@ -36,6 +41,13 @@ final class CommitTracker {
             committed = outline;
             settleSegments();
         }
+    }
+
+    /** A later term whose primary has lost its disk may never be superseded, so its segments go to this one too. */
+    void handleNewPrimary(Term term) {
+        Map<Key, Verdict> laterVerdicts = verdicts.tailMap(new Key(new LogPosition(term, Long.MAX_VALUE), 0), false);
+        laterVerdicts.values().forEach(verdict -> resender.accept(verdict.segment()));
+        laterVerdicts.clear();
     }
 
     private void settleSegments() {

@@ -100,10 +100,11 @@ final class MemberConnection {
     }
 
     /** Sends a heartbeat if one is due. {@code streams} only ever grows. */
-    void sendHeartbeat(List<String> streams) {
+    void sendHeartbeat(List<String> streams, boolean waiting) {
         if (liveSession.isOpen() && endpoint.monotonicNanos() >= nextHeartbeatNanos) {
             nextHeartbeatNanos = endpoint.monotonicNanos() + HEARTBEAT_PERIOD_NANOS;
-            liveSession.send(new SourceMessage.Heartbeat(streams.subList(declaredStreamCount, streams.size()))::write);
+            liveSession.send(
+                    new SourceMessage.Heartbeat(streams.subList(declaredStreamCount, streams.size()), waiting)::write);
             declaredStreamCount = streams.size();
         }
     }

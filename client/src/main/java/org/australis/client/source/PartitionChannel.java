@@ -89,7 +89,8 @@ final class PartitionChannel implements MemberConnection.Listener {
         sendSegments();
         MemberConnection target = hasResponsivePrimary() ? primary : findHedgeTarget();
         if (target != null) {
-            target.sendHeartbeat(streams);
+            target.sendHeartbeat(
+                    streams, !unsentSegments.isEmpty() || !sentSegments.isEmpty() || !commitTracker.isEmpty());
         }
     }
 
@@ -167,6 +168,9 @@ final class PartitionChannel implements MemberConnection.Listener {
             requeueSentSegments();
             // The new primary may lack the last segments that the old one logged, and scans need them now.
             liveSegments.values().forEach(this::enqueue);
+            if (candidate != null) {
+                commitTracker.handleNewPrimary(term);
+            }
         }
     }
 

@@ -15,6 +15,7 @@ import org.australis.cluster.ingest.streams.PauseFiller;
 import org.australis.cluster.ingest.streams.StreamCoordinator;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -90,9 +91,11 @@ final class HostedPartition implements Member.Listener {
                 reconciler.poll(primary);
                 pauseFiller.poll(primary);
             }
-        } catch (UncheckedIOException exception) {
+        } catch (UncheckedIOException | AustralisException exception) {
             LOG.warn(
-                    "Cannot write to ingest partition {}: {}", member.getEntry().id(), exception.getMessage());
+                    "Storage error in ingest partition {}: {}",
+                    member.getEntry().id(),
+                    exception.getMessage());
         }
     }
 
@@ -133,6 +136,9 @@ final class HostedPartition implements Member.Listener {
                 Timestamps.subtract(store.getCommitted().computeCompleteTime(), retentionNanos));
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(retentionStart);
+        if (member.getEntry().members().size() > 1) {
+            store.removeDamagedChunks();
+        }
         sequencer.setUsableBytes(endpoint.storage().getUsableBytes());
     }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Storage;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedNetwork;
 import org.australis.testkit.SimulatedProcess;
@@ -249,6 +250,44 @@ class IngestDurabilityTest {
         retaining.awaitConvergence(site.getBoundary());
         assertThat(TestSite.formatRows(retaining.findView("r01-n03").read(65 * SECOND, END)))
                 .isEqualTo(TestSite.formatRows(site.generateRows(65 * SECOND, site.getBoundary())));
+    }
+
+    @Test
+    void waitingSourceWithOnlyBacklogMakesTheRemoteMemberTakeOver() {
+        TestSite site = cluster.startSite();
+        SimulatedNetwork.Split split = cluster.network.isolate(site.endpoint.name());
+        world.runFor(SECOND);
+        site.stop();
+        destroyHomeNodes();
+        world.runFor(5 * SECOND);
+
+        cluster.network.heal(split);
+
+        site.finishAndVerify();
+    }
+
+    @Test
+    void copiesADamagedChunkAgain() {
+        TestSite site = cluster.startSite();
+        world.runFor(20 * SECOND);
+        SimulatedProcess backup = cluster.getMember(1);
+        String path = backup.getDisk().listFiles().stream()
+                .filter(name -> name.contains("/log/"))
+                .toList()
+                .get(1);
+        Storage.File file = backup.getEnvironment().storage().open(path);
+        byte[] content = new byte[(int) file.size()];
+        file.read(0, content, 0, content.length);
+        content[1000] ^= 1;
+        file.truncate(0);
+        file.append(content, 0, content.length);
+
+        assertThatThrownBy(() -> cluster.findView(backup.getName()).read(BEGINNING, END))
+                .hasMessageContaining("corrupt record");
+        world.runFor(3 * SECOND);
+
+        site.finishAndVerify();
+        assertThat(backup.getDisk().listFiles()).contains(path, path + ".damaged");
     }
 
     private void destroyHomeNodes() {

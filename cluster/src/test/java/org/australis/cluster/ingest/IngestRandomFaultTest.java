@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  * ingest.seedCount} select the seeds.
  */
 class IngestRandomFaultTest {
+    /** Seeds that have found a bug. */
+    private static final long[] REGRESSION_SEEDS = {111, 125, 466, 609, 819};
+
     private final Map<Long, Long> digestsByTick = new HashMap<>();
     private final Map<PartitionView, Long> checkedTicks = new IdentityHashMap<>();
     private final Map<String, SimulatedDisk> diskBackups = new HashMap<>();
@@ -39,7 +42,9 @@ class IngestRandomFaultTest {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("ingest.firstSeed", 1);
-        return LongStream.range(firstSeed, firstSeed + Long.getLong("ingest.seedCount", 30));
+        return LongStream.concat(
+                LongStream.of(REGRESSION_SEEDS),
+                LongStream.range(firstSeed, firstSeed + Long.getLong("ingest.seedCount", 30)));
     }
 
     @ParameterizedTest

@@ -32,7 +32,7 @@ public sealed interface SourceMessage {
                         reader.readLong(),
                         reader.readLong(),
                         reader.readBytes());
-            case HEARTBEAT -> new Heartbeat(reader.readList(WireReader::readString));
+            case HEARTBEAT -> new Heartbeat(reader.readList(WireReader::readString), reader.readBoolean());
         };
     }
 
@@ -71,12 +71,17 @@ public sealed interface SourceMessage {
         }
     }
 
-    /** A sign of life for {@code addedStreams} and for all streams that the session has named before. */
-    record Heartbeat(List<String> addedStreams) implements SourceMessage {
+    /**
+     * A sign of life for {@code addedStreams} and for all streams that the session has named before.
+     *
+     * @param waiting whether the source has unacknowledged segments
+     */
+    record Heartbeat(List<String> addedStreams, boolean waiting) implements SourceMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.HEARTBEAT);
             writer.writeList(addedStreams, WireWriter::writeString);
+            writer.writeBoolean(waiting);
         }
     }
 }

@@ -87,6 +87,9 @@ public final class SourceGateway {
         if (watcher == null) {
             return;
         }
+        if (heartbeat.waiting()) {
+            member.recordDemand();
+        }
         watcher.unresolvedStreams.addAll(heartbeat.addedStreams());
         watcher.unresolvedStreams.removeIf(name -> {
             int index = member.getStore().getCommitted().findStreamIndex(name);

@@ -31,6 +31,7 @@ public final class Chunk {
     private LongArrayList positions = new LongArrayList();
     private @Nullable RecordFile file;
     private @Nullable ChunkSummary summary;
+    private @Nullable AustralisException damage;
     private long indexPosition;
 
     private Chunk(Storage storage, String path, long firstIndex, long priorRowsEnd) {
@@ -102,6 +103,12 @@ public final class Chunk {
         return summary;
     }
 
+    /** Returns the checksum error that a read has met, or null. */
+    @Nullable
+    AustralisException getDamage() {
+        return damage;
+    }
+
     long getByteCount() {
         return load().size();
     }
@@ -115,7 +122,7 @@ public final class Chunk {
     EncodedEntry readEntry(long index) {
         RecordFile source = load();
         int offset = (int) (index - firstIndex);
-        return new EncodedEntry(entries.get(offset), source.read(positions.getLong(offset)));
+        return new EncodedEntry(entries.get(offset), readRecord(source, positions.getLong(offset)));
     }
 
     public void append(EncodedEntry entry) {
@@ -188,7 +195,7 @@ public final class Chunk {
         RecordFile source = RecordFile.open(storage, path, FORMAT);
         file = source;
         try {
-            WireReader reader = new WireReader(source.read(indexPosition));
+            WireReader reader = new WireReader(readRecord(source, indexPosition));
             reader.readByte();
             while (reader.remaining() > 0) {
                 positions.add(reader.readVarLong());
@@ -199,6 +206,15 @@ public final class Chunk {
             throw exception;
         }
         return source;
+    }
+
+    private byte[] readRecord(RecordFile source, long position) {
+        try {
+            return source.read(position);
+        } catch (AustralisException exception) {
+            damage = exception;
+            throw exception;
+        }
     }
 
     private boolean readSummary(RecordFile source) {

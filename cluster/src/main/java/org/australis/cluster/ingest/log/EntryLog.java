@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Timestamps;
@@ -165,6 +166,21 @@ public final class EntryLog {
         storage.rename(source.getPath(), path, callback);
         chunks.put(source.getFirstIndex(), Chunk.open(storage, path, true));
         updateBounds();
+    }
+
+    /** Turns each chunk up to {@code maxIndex} in which a read has found damage into a gap, so that it is copied again. */
+    public void removeDamagedChunks(long maxIndex) {
+        for (Chunk chunk :
+                List.copyOf(chunks.headMap(activeChunk.getFirstIndex(), false).values())) {
+            AustralisException damage = chunk.getDamage();
+            if (damage != null && chunk.getEndIndex() <= maxIndex + 1) {
+                chunks.remove(chunk.getFirstIndex());
+                loadedChunks.remove(chunk);
+                chunk.unload();
+                ChunkDirectory.quarantineFile(storage, chunk.getPath(), damage);
+                updateBounds();
+            }
+        }
     }
 
     /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */

@@ -6,6 +6,7 @@ import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.session.Session;
 
@@ -61,6 +62,9 @@ final class Backup {
 
     void handleAppend(PeerMessage.Append append, long originNanos) {
         EntryLog log = store.getLog();
+        if (append.index() <= log.getLastIndex()) {
+            throw AustralisException.corrupt("entry " + append.index() + " arrived twice in round " + append.round());
+        }
         if (append.index() > log.getLastIndex() + 1) {
             earlyEntries.put(append.index(), append.entry());
             if (originNanos != PartitionView.NO_ORIGIN) {

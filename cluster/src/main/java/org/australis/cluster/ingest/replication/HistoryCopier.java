@@ -24,10 +24,11 @@ final class HistoryCopier implements PeerSession.Handler {
     private final EntryLog log;
     private final String temporaryPath;
     private final Set<String> holdersWithoutEntry = new HashSet<>();
+    private final Set<String> triedHolders = new HashSet<>();
     private @Nullable PeerSession session;
     private @Nullable Chunk chunk;
     private String holder = "";
-    private int holderIndex;
+
     /** The contiguous start below which entries are being requested. */
     private long endIndex;
     /** The contiguous start below which no holder has anything. */
@@ -97,18 +98,19 @@ final class HistoryCopier implements PeerSession.Handler {
             }
             disconnect();
             deadlineNanos = replica.endpoint.monotonicNanos()
-                    + (holderIndex < listHolders().size() ? 0 : RETRY_DELAY_NANOS);
+                    + (triedHolders.containsAll(listHolders()) ? RETRY_DELAY_NANOS : 0);
         }
     }
 
-    /** Returns the other holders, those of this region first. */
+    /** Returns the other holders: responsive ones first, then members, then those of this region. */
     private List<String> listHolders() {
         Endpoint endpoint = replica.endpoint;
         PartitionEntry entry = replica.getEntry();
         return entry.listHolders().stream()
                 .filter(node -> !node.equals(endpoint.name()))
                 .sorted(Comparator.<String, Boolean>comparing(
-                                node -> !entry.members().contains(node))
+                                node -> !endpoint.messenger().isResponsive(node))
+                        .thenComparing(node -> !entry.members().contains(node))
                         .thenComparing(node ->
                                 !endpoint.config().getNode(node).region().equals(endpoint.region())))
                 .toList();
@@ -121,7 +123,10 @@ final class HistoryCopier implements PeerSession.Handler {
             exhaustedIndex = log.getContiguousStart();
             return;
         }
-        holder = holders.get(holderIndex++ % holders.size());
+        if (triedHolders.containsAll(holders)) {
+            triedHolders.clear();
+        }
+        holder = holders.stream().filter(triedHolders::add).findFirst().orElseThrow();
         deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
         session = new PeerSession(replica, holder, TrafficClass.BULK, this);
     }
@@ -158,7 +163,7 @@ final class HistoryCopier implements PeerSession.Handler {
         if (isComplete()) {
             LOG.info("Copied the retained history of {}", replica.getEntry().id());
             disconnect();
-            holderIndex = 0;
+            triedHolders.clear();
             deadlineNanos = 0;
         } else {
             requestChunk();

@@ -215,6 +215,11 @@ public final class PartitionStore {
         }
     }
 
+    /** Drops the committed chunks in which a read has found damage. The caller must copy them from another member. */
+    public void removeDamagedChunks() {
+        log.removeDamagedChunks(checkpointIndex);
+    }
+
     /** Returns whether the log has the same rows in {@code part} as {@code segment} has. */
     public boolean hasEqualRows(StreamSpan part, SegmentRows segment) {
         return rows.hasEqualRows(log.getContiguousStart(), part, segment.segment(), segment::rows, getColumns());
