@@ -76,7 +76,7 @@ final class HostedPartition implements Member.Listener {
     /** Returns null until the copy has streams, so that a consumer turns to another member. */
     @Nullable
     PartitionView findView() {
-        return member.isMember() && !store.getView().getStreams().isEmpty() ? store.getView() : null;
+        return member.isReadable() && !store.getView().getStreams().isEmpty() ? store.getView() : null;
     }
 
     void poll() {
@@ -139,6 +139,5 @@ final class HostedPartition implements Member.Listener {
         if (member.getEntry().members().size() > 1) {
             store.removeDamagedChunks();
         }
-        sequencer.setUsableBytes(endpoint.storage().getUsableBytes());
     }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.admission.SourceAcceptor;
@@ -13,6 +14,8 @@ import org.australis.cluster.ingest.admission.SourceGateway;
 import org.australis.cluster.ingest.replication.Member;
 import org.australis.cluster.ingest.replication.PeerAcceptor;
 import org.australis.cluster.ingest.replication.Probes;
+import org.australis.cluster.ingest.store.DiskSpace;
+import org.australis.cluster.ingest.streams.StreamCoordinator;
 import org.australis.cluster.ingest.streams.StreamMethods;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
@@ -67,16 +70,16 @@ public final class IngestService implements LocalPartitions {
         rpc.register(Probes.PROBE, this::handleProbe);
         rpc.register(
                 StreamMethods.DESCRIBE,
-                request -> getPartition(request.id()).getCoordinator().describe(request));
+                request -> coordinate(request.id(), coordinator -> coordinator.describe(request)));
         rpc.register(
                 StreamMethods.FENCE,
-                request -> getPartition(request.id()).getCoordinator().commitFence(request));
+                request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));
         rpc.register(
                 StreamMethods.CREATE,
-                request -> getPartition(request.id()).getCoordinator().createStreams(request));
+                request -> coordinate(request.id(), coordinator -> coordinator.createStreams(request)));
         rpc.register(
                 StreamMethods.CHANGE_STATE,
-                request -> getPartition(request.id()).getCoordinator().changeState(request));
+                request -> coordinate(request.id(), coordinator -> coordinator.changeState(request)));
         rpc.register(StreamMethods.FORCE_TRUST, id -> {
             getPartition(id).getMember().forceTrust();
             return CompletableFuture.completedFuture(true);
@@ -133,7 +136,9 @@ public final class IngestService implements LocalPartitions {
                             directories.selectDirectory(entry),
                             maxChunkBytes));
         } catch (UncheckedIOException | AustralisException exception) {
-            LOG.error("Cannot open ingest partition {}", entry.id(), exception);
+            LOG.error("Cannot open ingest partition {}: {}", entry.id(), exception.getMessage());
+            // The next report of the entry tries again.
+            entries.remove(entry.id());
             return;
         }
         if (pollTimer == null) {
@@ -168,7 +173,20 @@ public final class IngestService implements LocalPartitions {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has not opened " + request.id());
         }
-        return CompletableFuture.completedFuture(Probes.Status.createWithoutCopy(latest));
+        return CompletableFuture.completedFuture(
+                Probes.Status.createWithoutCopy(latest, DiskSpace.measure(endpoint.storage()) == DiskSpace.FULL));
+    }
+
+    private <R> CompletableFuture<R> coordinate(
+            PartitionId id, Function<StreamCoordinator, CompletableFuture<R>> call) {
+        try {
+            return call.apply(getPartition(id).getCoordinator());
+        } catch (UncheckedIOException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "node " + endpoint.name() + " cannot write: " + exception.getMessage(),
+                    exception);
+        }
     }
 
     private HostedPartition getPartition(PartitionId id) {

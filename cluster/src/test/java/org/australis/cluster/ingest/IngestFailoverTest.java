@@ -47,7 +47,10 @@ class IngestFailoverTest {
         "1, pause",
         "2, crash",
         "2, pause",
-        "2, splitRegion"
+        "2, splitRegion",
+        "0, fillDisk",
+        "1, fillDisk",
+        "2, fillDisk"
     })
     void replacesALostMemberWithinFourSecondsAndStaysFresh(int memberIndex, String fault) {
         IngestCluster cluster = new IngestCluster(2);
@@ -61,6 +64,7 @@ class IngestFailoverTest {
         switch (fault) {
             case "crash" -> victim.crash();
             case "pause" -> victim.pause();
+            case "fillDisk" -> victim.getDisk().setCapacity(victim.getDisk().getUsedBytes());
             case "powerOff" -> victim.powerOff();
             case "isolate" -> cluster.network.isolate(victim.getName());
             default -> cluster.network.isolate(victim.getRegion());
@@ -132,6 +136,20 @@ class IngestFailoverTest {
         assertThat(site.getAcknowledgedBoundary()).isGreaterThan(cluster.world.getTime() - 200 * MILLISECOND);
         backupProbe.verify(FRESHNESS_BOUND);
         remoteProbe.verify(FRESHNESS_BOUND);
+        site.finishAndVerify();
+        assertThat(cluster.getEntry().epoch()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1500, 2200, 2900, 3600, 4300, 5000, 8000})
+    void keepsItsSetWhenAShortSplitHeals(int splitMillis) {
+        IngestCluster cluster = new IngestCluster(splitMillis);
+        TestSite site = cluster.startSite();
+        cluster.network.isolate(HOME);
+        cluster.world.runFor(splitMillis * MILLISECOND);
+        cluster.network.heal();
+        cluster.world.runFor(6 * SECOND);
+
         site.finishAndVerify();
         assertThat(cluster.getEntry().epoch()).isEqualTo(1);
     }

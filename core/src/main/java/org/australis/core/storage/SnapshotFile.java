@@ -1,12 +1,18 @@
 package org.australis.core.storage;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** One checksummed value that is replaced atomically. Writes that overlap are coalesced into the latest. */
 public final class SnapshotFile {
+    private static final long RETRY_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+
+    private final @Nullable Scheduler retryScheduler;
     private final Storage storage;
     private final String path;
     private final FileFormat format;
@@ -15,7 +21,14 @@ public final class SnapshotFile {
     private boolean writing;
     private boolean closed;
 
+    /** Creates a file whose {@link #write} throws if the disk is full. */
     public SnapshotFile(Storage storage, String path, FileFormat format) {
+        this(storage, path, format, null);
+    }
+
+    /** With a {@code retryScheduler}, a write that fails is repeated until it succeeds or a later one replaces it. */
+    public SnapshotFile(Storage storage, String path, FileFormat format, @Nullable Scheduler retryScheduler) {
+        this.retryScheduler = retryScheduler;
         this.storage = storage;
         this.path = path;
         this.format = format;
@@ -50,11 +63,23 @@ public final class SnapshotFile {
         if (writing || closed || pendingValue == null) {
             return;
         }
+        try {
+            writeTemporaryFile(pendingValue);
+        } catch (UncheckedIOException exception) {
+            if (retryScheduler == null) {
+                throw exception;
+            }
+            writing = true;
+            retryScheduler.schedule(RETRY_DELAY_NANOS, () -> finishWrite(List.of()));
+        }
+    }
+
+    private void writeTemporaryFile(byte[] value) {
         String temporaryPath = path + ".tmp";
         storage.delete(temporaryPath);
         RecordFile file = RecordFile.open(storage, temporaryPath, format);
         try {
-            file.append(pendingValue);
+            file.append(value);
             List<Runnable> callbacks = pendingCallbacks;
             pendingCallbacks = new ArrayList<>();
             pendingValue = null;

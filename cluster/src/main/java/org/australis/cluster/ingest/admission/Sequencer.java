@@ -8,6 +8,7 @@ import org.australis.cluster.ingest.replication.Primary;
 import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.state.StreamProgress;
 import org.australis.cluster.ingest.state.StreamSpan;
+import org.australis.cluster.ingest.store.DiskSpace;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.store.SegmentRows;
 import org.australis.core.AustralisException;
@@ -17,24 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The primary's rule for segments: the first content logged for a span wins. */
 public final class Sequencer {
-    /** Below this much free disk space, only segments that extend a contiguous prefix are logged, so queries can drain. */
-    private static final long RESERVED_BYTES = 256 << 20;
-    /** Below this much, no rows are logged. The rest is for control entries and checkpoints. */
-    private static final long CONTROL_RESERVED_BYTES = 64 << 20;
-
     private final Member member;
-    private long usableBytes = Long.MAX_VALUE;
 
     public Sequencer(Member member) {
         this.member = member;
-    }
-
-    public void setUsableBytes(long bytes) {
-        usableBytes = bytes;
-    }
-
-    boolean isDiskNearlyFull() {
-        return usableBytes < RESERVED_BYTES;
     }
 
     /**
@@ -64,7 +51,6 @@ public final class Sequencer {
         for (StreamSpan gap : gaps) {
             SegmentRows piece = source.cut(gap, store.getColumns());
             primary.append(piece.encoded(), piece.rows(), originNanos);
-            usableBytes -= piece.encoded().bytes().length;
         }
         return null;
     }
@@ -80,7 +66,9 @@ public final class Sequencer {
             }
             extendsPrefix |= stream.getCoverage().getFrontier() == gap.from();
         }
-        if (segment.rowCount() > 0 && usableBytes < (extendsPrefix ? CONTROL_RESERVED_BYTES : RESERVED_BYTES)) {
+        if (segment.rowCount() > 0
+                && member.getDiskSpace() != DiskSpace.AMPLE
+                && (member.getDiskSpace() == DiskSpace.FULL || !extendsPrefix)) {
             return new AustralisException(AustralisException.Code.UNAVAILABLE, "the disk of the primary is full");
         }
         return null;

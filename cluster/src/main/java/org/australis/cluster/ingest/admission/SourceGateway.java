@@ -141,16 +141,16 @@ public final class SourceGateway {
         long originNanos = isLive ? session.toLocalNanos(message.originNanos()) : PartitionView.NO_ORIGIN;
         member.recordSourceActivity(streams);
         Primary primary = member.getPrimary();
-        if (primary == null) {
-            if (isLive && !sequencer.isDiskNearlyFull()) {
-                member.offerSegment(segment.encoded(), originNanos);
+        if (primary != null) {
+            AustralisException refusal = sequencer.admit(primary, segment, originNanos);
+            if (refusal == null || refusal.code() != AustralisException.Code.UNAVAILABLE) {
+                return new MemberMessage.Receipt(message.id(), store.getLogged().getLastPosition(), refusal);
             }
-            return deferral;
         }
-        AustralisException refusal = sequencer.admit(primary, segment, originNanos);
-        return refusal != null && refusal.code() == AustralisException.Code.UNAVAILABLE
-                ? deferral
-                : new MemberMessage.Receipt(message.id(), store.getLogged().getLastPosition(), refusal);
+        if (isLive) {
+            member.offerSegment(segment.encoded(), originNanos);
+        }
+        return deferral;
     }
 
     private MemberMessage.Status createStatus() {

@@ -120,7 +120,7 @@ final class Election {
         }
     }
 
-    /** Prefers members to evicted holders, then the home region, then the longest log, which sources need not resend. */
+    /** Prefers members to evicted holders, then free disk space, then the home region, then the longest log. */
     private @Nullable String findBestCandidate(Map<String, Probes.Status> statuses) {
         PartitionEntry entry = replica.getEntry();
         Function<String, Probes.Status> getStatus = node -> Objects.requireNonNull(statuses.get(node));
@@ -130,6 +130,7 @@ final class Election {
                         || getStatus.apply(node).hasDemand())
                 .min(Comparator.<String, Boolean>comparing(
                                 node -> !entry.members().contains(node))
+                        .thenComparing(node -> getStatus.apply(node).diskFull())
                         .thenComparing(node -> !replica.isInHomeRegion(node))
                         .thenComparing(node -> getStatus.apply(node).lastPosition(), Comparator.reverseOrder()))
                 .orElse(null);

@@ -1,11 +1,13 @@
 package org.australis.cluster.ingest.replication;
 
+import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.australis.cluster.ingest.log.Chunk;
 import org.australis.cluster.ingest.log.EntryLog;
+import org.australis.cluster.ingest.store.DiskSpace;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
@@ -59,7 +61,7 @@ final class HistoryCopier implements PeerSession.Handler {
         if (storing || closed) {
             return;
         }
-        if (isComplete() || !replica.isMember()) {
+        if (isComplete() || !replica.isMember() || replica.getDiskSpace() != DiskSpace.AMPLE) {
             disconnect();
         } else if (replica.endpoint.monotonicNanos() >= deadlineNanos) {
             connectToNextHolder();
@@ -83,6 +85,15 @@ final class HistoryCopier implements PeerSession.Handler {
 
     @Override
     public void onMessage(PeerMessage message) {
+        try {
+            handleMessage(message);
+        } catch (UncheckedIOException exception) {
+            LOG.warn("Cannot store the history of {}: {}", replica.getEntry().id(), exception.getMessage());
+            disconnect();
+        }
+    }
+
+    private void handleMessage(PeerMessage message) {
         deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
         if (message instanceof PeerMessage.HistoryStart start) {
             chunk = Chunk.create(replica.endpoint.storage(), temporaryPath, start.firstIndex(), start.priorRowsEnd());

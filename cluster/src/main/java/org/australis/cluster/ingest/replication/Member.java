@@ -1,11 +1,13 @@
 package org.australis.cluster.ingest.replication;
 
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.store.DiskSpace;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
@@ -90,6 +92,15 @@ public final class Member {
         return historyCopier.isComplete();
     }
 
+    public DiskSpace getDiskSpace() {
+        return replica.getDiskSpace();
+    }
+
+    /** Returns whether scans should read from this node. They should not if only other members have disk space. */
+    public boolean isReadable() {
+        return isMember() && (!replica.isDiskFull() || findFirstUsableMember() == null);
+    }
+
     public void setRetentionStart(long time) {
         historyCopier.setRetentionStart(time);
     }
@@ -105,8 +116,8 @@ public final class Member {
 
     /** Makes a source's live segment readable on every reachable member, without logging it. */
     public void offerSegment(EncodedEntry entry, long originNanos) {
-        replica.store.offer(entry, originNanos);
         peers.broadcastOffer(new PeerMessage.Offer(originNanos, entry));
+        storeOffer(entry, originNanos);
     }
 
     /** An operator's override of the trust rule: this copy is declared to hold everything that was committed. */
@@ -151,6 +162,10 @@ public final class Member {
 
     /** Runs the timeouts. Call it about every 100 ms. */
     public void poll() {
+        replica.measureDiskSpace();
+        if (!isReadable()) {
+            replica.store.getView().resetListeners();
+        }
         peers.sendHeartbeats(isHistoryComplete());
         historyCopier.poll();
         if (replica.isConfirmationNeeded()) {
@@ -188,6 +203,19 @@ public final class Member {
 
     void handleMessage(Session session, PeerMessage message) {
         peers.recordMessage(session.getPeerName());
+        try {
+            dispatchMessage(session, message);
+        } catch (UncheckedIOException exception) {
+            LOG.warn("Cannot write to {}: {}", getEntry().id(), exception.getMessage());
+            if (primary == null) {
+                // The primary starts a new round, which resends what is missing.
+                endRole();
+                session.close();
+            }
+        }
+    }
+
+    private void dispatchMessage(Session session, PeerMessage message) {
         switch (message) {
             case PeerMessage.Heartbeat heartbeat -> peers.handleHeartbeat(session.getPeerName(), heartbeat);
             case PeerMessage.Offer offer ->
@@ -218,7 +246,13 @@ public final class Member {
     private void handleOffer(EncodedEntry entry, long originNanos) {
         if (primary != null) {
             listener.onOffer(entry, originNanos);
-        } else if (isMember()) {
+        } else {
+            storeOffer(entry, originNanos);
+        }
+    }
+
+    private void storeOffer(EncodedEntry entry, long originNanos) {
+        if (isMember() && replica.getDiskSpace() == DiskSpace.AMPLE) {
             replica.store.offer(entry, originNanos);
         }
     }
@@ -257,12 +291,22 @@ public final class Member {
                         && peers.getSilenceNanos(backup.getSession().getPeerName()) < MAX_PRIMARY_SILENCE_NANOS);
     }
 
-    /** A remote primary costs each commit two more WAN trips, so the first member in the home region relieves it. */
+    /** The first usable member relieves a primary whose disk is full, and a remote one, which costs two more WAN trips. */
     private boolean isBetterPrimaryThan(Backup role) {
-        return getEntry().members().getFirst().equals(replica.endpoint.name())
-                && replica.isInHomeRegion(replica.endpoint.name())
-                && !replica.isInHomeRegion(role.getSession().getPeerName())
-                && role.isEstablished();
+        String self = replica.endpoint.name();
+        String primaryName = role.getSession().getPeerName();
+        return self.equals(findFirstUsableMember())
+                && (peers.isDiskFull(primaryName)
+                        || (replica.isInHomeRegion(self)
+                                && !replica.isInHomeRegion(primaryName)
+                                && role.isEstablished()));
+    }
+
+    private @Nullable String findFirstUsableMember() {
+        return getEntry().members().stream()
+                .filter(node -> !peers.isDiskFull(node) && peers.getSilenceNanos(node) < MAX_PRIMARY_SILENCE_NANOS)
+                .findFirst()
+                .orElse(null);
     }
 
     private void promiseTerm(Term term) {
@@ -293,14 +337,21 @@ public final class Member {
         replica.markTrusted();
         replica.flush(() -> {
             if (newTerm.equals(ownTerm)) {
-                LOG.info("Leading {} in term {}", getEntry().id(), newTerm);
-                // If the first append fails, the election must run again.
-                ownTerm = null;
-                primary = new Primary(replica, newTerm);
-                ownTerm = newTerm;
-                listener.onRoleChange();
+                becomePrimary(newTerm);
             }
         });
+    }
+
+    private void becomePrimary(Term term) {
+        try {
+            primary = new Primary(replica, term);
+        } catch (UncheckedIOException exception) {
+            LOG.warn("Cannot start term {} of {}: {}", term, getEntry().id(), exception.getMessage());
+            endRole();
+            return;
+        }
+        LOG.info("Leading {} in term {}", getEntry().id(), term);
+        listener.onRoleChange();
     }
 
     private void endRole() {

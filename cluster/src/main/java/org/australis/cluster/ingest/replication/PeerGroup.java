@@ -66,6 +66,12 @@ final class PeerGroup {
                         && heartbeat.committed().term().equals(term));
     }
 
+    /** Returns whether this node's disk, or that of another member as of its last heartbeat, is full. */
+    boolean isDiskFull(String name) {
+        Peer peer = peers.get(name);
+        return peer == null ? replica.isDiskFull() : peer.lastHeartbeat != null && peer.lastHeartbeat.diskFull();
+    }
+
     void recordMessage(String name) {
         Peer peer = peers.get(name);
         if (peer != null) {
@@ -103,7 +109,10 @@ final class PeerGroup {
         if (now >= nextHeartbeatNanos) {
             nextHeartbeatNanos = now + HEARTBEAT_PERIOD_NANOS;
             PeerMessage heartbeat = new PeerMessage.Heartbeat(
-                    replica.store.getCommitted().getLastPosition(), historyComplete, activeStreams);
+                    replica.store.getCommitted().getLastPosition(),
+                    historyComplete,
+                    replica.isDiskFull(),
+                    activeStreams);
             peers.values().forEach(peer -> peer.session.send(heartbeat));
             activeStreams.clear();
         }

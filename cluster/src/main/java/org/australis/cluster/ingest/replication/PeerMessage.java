@@ -49,7 +49,9 @@ sealed interface PeerMessage {
     static PeerMessage read(WireReader reader) {
         return switch (reader.readEnum(Type.values())) {
             case HELLO -> new Hello(Json.decode(reader.readBytes(), PartitionEntry.class));
-            case HEARTBEAT -> new Heartbeat(LogPosition.read(reader), reader.readBoolean(), StreamSets.read(reader));
+            case HEARTBEAT ->
+                new Heartbeat(
+                        LogPosition.read(reader), reader.readBoolean(), reader.readBoolean(), StreamSets.read(reader));
             case OFFER -> new Offer(reader.readLong(), EncodedEntry.decode(reader.readBytes()));
             case LEAD ->
                 new Lead(
@@ -86,12 +88,14 @@ sealed interface PeerMessage {
     }
 
     /** Relays the commit position and the streams whose sources the sender has just heard from. */
-    record Heartbeat(LogPosition committed, boolean historyComplete, BitSet activeStreams) implements PeerMessage {
+    record Heartbeat(LogPosition committed, boolean historyComplete, boolean diskFull, BitSet activeStreams)
+            implements PeerMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.HEARTBEAT);
             committed.write(writer);
             writer.writeBoolean(historyComplete);
+            writer.writeBoolean(diskFull);
             StreamSets.write(writer, activeStreams);
         }
     }

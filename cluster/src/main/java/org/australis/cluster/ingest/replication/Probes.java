@@ -46,9 +46,10 @@ public final class Probes {
             boolean trusted,
             boolean eligible,
             boolean hasPrimary,
-            boolean hasDemand) {
-        public static Status createWithoutCopy(@Nullable PartitionEntry entry) {
-            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false);
+            boolean hasDemand,
+            boolean diskFull) {
+        public static Status createWithoutCopy(@Nullable PartitionEntry entry, boolean diskFull) {
+            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false, diskFull);
         }
     }
 

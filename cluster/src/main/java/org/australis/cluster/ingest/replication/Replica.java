@@ -7,6 +7,7 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.store.DiskSpace;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
@@ -56,6 +57,7 @@ final class Replica {
 
     private final SnapshotFile file;
     private Membership membership;
+    private DiskSpace diskSpace = DiskSpace.AMPLE;
     private boolean trusted;
     private long demandExpiryNanos = Long.MIN_VALUE;
 
@@ -74,7 +76,7 @@ final class Replica {
         this.owner = owner;
         incarnation = endpoint.environment().random().nextLong();
         String path = directory + "/membership";
-        file = new SnapshotFile(endpoint.storage(), path, FORMAT);
+        file = new SnapshotFile(endpoint.storage(), path, FORMAT, endpoint.scheduler());
         byte[] stored = PartitionStore.readSnapshot(endpoint.storage(), path, file);
         LogPosition last = store.getLogged().getLastPosition();
         membership = stored == null
@@ -127,6 +129,18 @@ final class Replica {
         return endpoint.monotonicNanos() < demandExpiryNanos;
     }
 
+    DiskSpace getDiskSpace() {
+        return diskSpace;
+    }
+
+    boolean isDiskFull() {
+        return diskSpace == DiskSpace.FULL;
+    }
+
+    void measureDiskSpace() {
+        diskSpace = DiskSpace.measure(endpoint.storage());
+    }
+
     boolean isMember() {
         return getEntry().members().contains(endpoint.name());
     }
@@ -153,7 +167,8 @@ final class Replica {
                 trusted,
                 !isConfirmationNeeded(),
                 hasPrimary,
-                hasDemand());
+                hasDemand(),
+                isDiskFull());
     }
 
     /** Probes nodes, and learns the entries that they report. */

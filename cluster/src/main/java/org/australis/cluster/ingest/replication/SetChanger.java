@@ -10,6 +10,7 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +36,11 @@ final class SetChanger {
         this.peers = peers;
     }
 
-    /** For the primary: replaces silent members, releases the predecessors, or restores the default set. */
+    /** For the primary: replaces silent or full members, releases the predecessors, or restores the default set. */
     void maintainSet(boolean historyComplete) {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
-        if (entry.members().stream().anyMatch(this::isSilent)) {
+        if (entry.members().stream().anyMatch(member -> isSilent(member) || peers.isDiskFull(member))) {
             proposeChange(entry.members());
             return;
         }
@@ -58,7 +59,7 @@ final class SetChanger {
 
     /** Proposes a set of this node and the best others that answer, preferring {@code preferredNodes}. */
     void proposeChange(List<String> preferredNodes) {
-        if (!isIdle()) {
+        if (!isIdle() || replica.isDiskFull()) {
             return;
         }
         PartitionEntry entry = replica.getEntry();
@@ -69,8 +70,7 @@ final class SetChanger {
         runExclusively(replica.probeNodes(nodes, Term.NONE), statuses -> {
             if (entry.equals(replica.getEntry())) {
                 List<String> available = nodes.stream()
-                        .filter(node -> statuses.containsKey(node)
-                                || (replica.isMember() && entry.members().contains(node) && !isSilent(node)))
+                        .filter(node -> isAvailable(node, statuses.get(node)))
                         .toList();
                 submitChange(planner, available);
             }
@@ -146,6 +146,17 @@ final class SetChanger {
 
     private boolean isIdle() {
         return !busy && replica.endpoint.monotonicNanos() >= nextAttemptNanos;
+    }
+
+    private boolean isAvailable(String node, Probes.@Nullable Status status) {
+        if (status != null && !node.equals(replica.endpoint.name())) {
+            return !status.diskFull();
+        }
+        return node.equals(replica.endpoint.name())
+                || (replica.isMember()
+                        && replica.getEntry().members().contains(node)
+                        && !isSilent(node)
+                        && !peers.isDiskFull(node));
     }
 
     private boolean isSilent(String member) {

@@ -43,7 +43,8 @@ public final class PartitionStore {
     public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
         this.table = table;
         String checkpointPath = directory + "/checkpoint";
-        checkpointFile = new SnapshotFile(environment.storage(), checkpointPath, CHECKPOINT_FORMAT);
+        checkpointFile =
+                new SnapshotFile(environment.storage(), checkpointPath, CHECKPOINT_FORMAT, environment.scheduler());
         byte[] checkpoint = readSnapshot(environment.storage(), checkpointPath, checkpointFile);
         committed = checkpoint == null ? new PartitionState() : PartitionState.decode(checkpoint);
         checkpointIndex = committed.getLastIndex();
