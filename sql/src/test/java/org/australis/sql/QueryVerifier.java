@@ -18,9 +18,12 @@ import org.australis.engine.Pipeline;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.explain.PlanDescriber;
+import org.australis.sql.logical.Lists;
 import org.australis.sql.statement.Placement;
+import org.australis.sql.time.TimeBounds;
 
 /** Checks a query's rows against DuckDB, and its result times and lookbacks, under every placement and parallelism. */
 final class QueryVerifier implements AutoCloseable {
@@ -114,11 +117,32 @@ final class QueryVerifier implements AutoCloseable {
                     ? TestTables.drawTime(random, 1)
                     : output.times()[random.nextInt(output.rowCount())];
             Batch restarted = runStep(factory, inputs, Timestamps.subtract(from, step.lookback()));
-            assertThat(RowHash.computeDigest(restarted.slice(from, Timestamps.END)))
+            assertThat(computeDigest(step, restarted.slice(from, Timestamps.END)))
                     .as("%s restarted for output from %d:%n%s", id, from, description)
-                    .isEqualTo(RowHash.computeDigest(output.slice(from, Timestamps.END)));
+                    .isEqualTo(computeDigest(step, output.slice(from, Timestamps.END)));
         }
         return output;
+    }
+
+    /** Equal partial states can have different bytes, so they are compared as the final values of their panes. */
+    private long computeDigest(QueryPlan.Step step, Batch output) {
+        if (!(step.root() instanceof PlanNode.WindowAggregate partial)
+                || partial.phase() != PlanNode.WindowAggregate.Phase.PARTIAL) {
+            return RowHash.computeDigest(output);
+        }
+        long pane = TimeBounds.computeGcd(partial.slide(), partial.size());
+        PlanNode merge = new PlanNode.WindowAggregate(
+                new PlanNode.Input(0, partial.schema()),
+                PlanNode.WindowAggregate.Phase.FINAL,
+                0,
+                pane,
+                pane,
+                partial.delay(),
+                Lists.createRange(1, 1 + partial.keys().size()),
+                partial.calls());
+        Batch values = runStep(PipelineCompiler.compile(merge, options), List.of(output), Timestamps.BEGINNING);
+        assertThat(values.rowCount()).isEqualTo(output.rowCount());
+        return RowHash.computeDigest(values);
     }
 
     private static Batch runStep(PipelineFactory factory, List<Batch> inputs, long from) {
