@@ -32,9 +32,11 @@ public final class StreamMatcher {
         if (predicate == null) {
             return true;
         }
+        // The rows of a stream without a site have NULL in the site column.
+        String siteText = site.isEmpty() ? null : site;
         BatchBuilder builder = new BatchBuilder(table.schema(), 1);
         for (int index = 0; index < table.schema().size(); index++) {
-            String text = index == table.streamColumn() ? stream : index == table.siteColumn() ? site : null;
+            String text = index == table.streamColumn() ? stream : index == table.siteColumn() ? siteText : null;
             try {
                 Values.appendText(
                         builder.getColumn(index), table.schema().getType(index).withNullable(true), text);

@@ -168,6 +168,16 @@ class PipelineTest {
         assertThat(StreamMatcher.compile(table, null).matches("other", "5")).isTrue();
     }
 
+    @Test
+    void matchesStreamWithoutSiteAsNull() {
+        Schema schema = SCHEMA.append(List.of(new Field("site", DataType.VARCHAR.withNullable(true))));
+        StreamMatcher matcher = StreamMatcher.compile(
+                new TableDefinition("t", schema, false, 0, -1, 2, Map.of()),
+                createCondition(ScalarFunction.IS_NULL, createColumn(schema, "site")));
+        assertThat(matcher.matches("beam1", "")).isTrue();
+        assertThat(matcher.matches("beam1", "north")).isFalse();
+    }
+
     /** Keeps the rows with {@code 10 / n > 0}. */
     private static PlanNode createDivisionFilter() {
         Expression quotient = createCall(ScalarFunction.DIVIDE, DataType.INT, 10, createColumn(SCHEMA, "n"));
