@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,8 +39,6 @@ class ClientCommandsTest {
 
     private static NodeServer node;
 
-    private record Result(int exitCode, String output, String errors) {}
-
     @BeforeAll
     @Timeout(120)
     static void startNodeAndIngest() throws IOException {
@@ -73,14 +70,14 @@ class ClientCommandsTest {
 
     @Test
     void subscribePrintsTheStableRecordAsCsv() {
-        Result result = runCommand("subscribe", "q", "--stable-only", "--format", "csv");
+        CommandResult result = runCommand("subscribe", "q", "--stable-only", "--format", "csv");
         assertThat(result.exitCode()).isZero();
         assertThat(result.output()).isEqualTo("name,snr\n\"a,\"\"b\"\"\",1.5\n\"\",\n'=1+1,-2.0\n");
     }
 
     @Test
     void subscribePrintsOnlyTheRequestedSpan() throws IOException {
-        Result result = runCommand(
+        CommandResult result = runCommand(
                 "subscribe", "q", "--stable-only", "--from", "2027-01-01T00:00:02Z", "--until", "2027-01-01T00:00:03Z");
         JsonNode events = Json.MAPPER.readTree(result.output().lines().collect(Collectors.joining(",", "[", "]")));
         assertThat(events.findValuesAsText("time")).containsExactly("2027-01-01T00:00:02Z");
@@ -136,20 +133,14 @@ class ClientCommandsTest {
             subscribe q --from monday | 2 | 'monday' is not a valid TIMESTAMP
             """)
     void reportsAnErrorWithoutAStackTrace(String command, int expectedExitCode, String expectedMessage) {
-        Result result = runCommand(command.split(" "));
+        CommandResult result = runCommand(command.split(" "));
         assertThat(result.exitCode()).isEqualTo(expectedExitCode);
         assertThat(result.output()).isEmpty();
         assertThat(result.errors()).contains(expectedMessage).doesNotContain("Exception", "\tat ");
     }
 
-    private static Result runCommand(String... arguments) {
-        StringWriter output = new StringWriter();
-        StringWriter errors = new StringWriter();
-        int exitCode = Main.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(errors))
-                .execute(Stream.concat(Stream.of(arguments), Stream.of("--cluster", path.toString()))
-                        .toArray(String[]::new));
-        return new Result(exitCode, output.toString(), errors.toString());
+    private static CommandResult runCommand(String... arguments) {
+        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster", path))
+                .toArray());
     }
 }

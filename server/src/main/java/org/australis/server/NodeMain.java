@@ -49,8 +49,8 @@ public final class NodeMain {
             exitCode = 0;
         } catch (RuntimeException exception) {
             Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
-            if (cause instanceof AustralisException) {
-                logger.error("node {} cannot run: {}", nodeName, cause.getMessage());
+            if (cause instanceof AustralisException error && error.code() != AustralisException.Code.INTERNAL) {
+                logger.error("node {} cannot run: {}", nodeName, error.getMessage());
             } else {
                 logger.error("node {} has failed", nodeName, cause);
             }
