@@ -25,6 +25,14 @@ public interface FragmentInput {
     /** Returns a time in {@code (from, limit]} up to which there are about {@code maxRowCount} rows or fewer. */
     long findStepEnd(long from, long limit, int maxRowCount);
 
+    /**
+     * Returns the first time in {@code (from, limit]} at which other input is absent than at {@code from}, or {@code
+     * limit}. A bucket ends there, because it has one list of missing input, by which consumers choose between versions.
+     */
+    default long findAbsenceChange(long from, long limit) {
+        return limit;
+    }
+
     /** Passes the best known rows of {@code [from, to)} to the pipeline, and returns what keeps them from being stable. */
     List<MissingInput> read(long from, long to, Pipeline pipeline);
 }

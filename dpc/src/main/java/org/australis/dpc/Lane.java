@@ -78,6 +78,9 @@ public final class Lane {
         long stepLimit = from < outputFrom ? outputFrom : limit;
         long to = input.findStepEnd(
                 from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, STEP_ROW_COUNT);
+        if (to > stableFrontier) {
+            to = input.findAbsenceChange(from, findAbsenceExpiry(from, to));
+        }
         interrupted = true;
         List<MissingInput> missing = input.read(from, to, pipeline);
         Batch rows = pipeline.advance(to);
@@ -85,6 +88,18 @@ public final class Lane {
         interrupted = false;
         List<MissingInput> outputMissing = to <= stableFrontier ? List.of() : trackMissing(missing, from, to);
         return from < outputFrom ? null : new Bucket(from, to, rows, outputMissing);
+    }
+
+    /** Returns the first time in {@code (from, limit]} at which input that is no longer absent stops affecting output. */
+    private long findAbsenceExpiry(long from, long limit) {
+        long end = limit;
+        for (long until : absentUntil.values()) {
+            long expiry = Timestamps.add(until, program.lookback());
+            if (expiry > from) {
+                end = Math.min(end, expiry);
+            }
+        }
+        return end;
     }
 
     private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to) {

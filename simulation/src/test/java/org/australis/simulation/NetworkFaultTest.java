@@ -15,10 +15,12 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedNetwork;
+import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
 class NetworkFaultTest {
@@ -136,6 +138,34 @@ class NetworkFaultTest {
         simulation.runFor(20 * SECOND);
         assertThat(simulation.getSubscriber(TUMBLE, "r1").countEvents(QueryEvent.Tentative.class, 0))
                 .isZero();
+        simulation.verify();
+    }
+
+    @Test
+    void slowIngestMemberIsNotReadWhileAnotherIsCurrent() {
+        Simulation simulation = new Simulation(12, Scenarios.THREE_REGIONS, List.of(EVENTS.withMaxDelay(SECOND)));
+        simulation
+                .getNetwork()
+                .setExtraDelay(
+                        simulation
+                                .getCluster()
+                                .listMembers(InputData.EVENTS, "r2")
+                                .getFirst(),
+                        1500 * MILLISECOND);
+        simulation.runFor(40 * SECOND);
+        simulation.verify();
+    }
+
+    @Test
+    void shortBoundOnLongLinksBecomesStableAgain() {
+        SimulatedWorld world = new SimulatedWorld(13);
+        world.getNetwork().setDefaultRoundTrips(MILLISECOND, 140 * MILLISECOND);
+        Simulation simulation = new Simulation(world, new Topology(2, 2, 1), List.of(EVENTS.withMaxDelay(SECOND)));
+        simulation.getNetwork().isolate("r2");
+        simulation.runFor(5 * SECOND);
+        simulation.getNetwork().heal();
+        simulation.runFor(5 * SECOND);
+        Scenarios.assertStableAndCurrent(simulation);
         simulation.verify();
     }
 

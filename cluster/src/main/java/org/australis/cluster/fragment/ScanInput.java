@@ -123,6 +123,15 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     }
 
     @Override
+    public long findAbsenceChange(long from, long limit) {
+        long end = limit;
+        for (StreamChannel channel : channels) {
+            end = channel.stream().findCoverageChange(from, end);
+        }
+        return end;
+    }
+
+    @Override
     public List<MissingInput> read(long from, long to, Pipeline pipeline) {
         if (from < view.getRetainedFrom()) {
             throw new AustralisException(

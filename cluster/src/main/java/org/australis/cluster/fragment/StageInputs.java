@@ -164,6 +164,15 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     @Override
+    public long findAbsenceChange(long from, long limit) {
+        long end = limit;
+        for (InputChannel channel : channels) {
+            end = channel.getFeed().findAbsenceChange(from, end);
+        }
+        return end;
+    }
+
+    @Override
     public List<MissingInput> read(long from, long to, Pipeline pipeline) {
         List<MissingInput> missing = new ArrayList<>(emptyScans);
         channels.forEach(channel -> channel.read(from, to, pipeline, missing));

@@ -22,7 +22,10 @@ public interface PartitionView {
         /** Returns whether this member holds all of the stream's rows in the span, committed or not. */
         boolean isReceived(long from, long to);
 
-        /** Returns whether the stream is paused or closed, or its source has shown a sign of life in the last second. */
+        /** Returns the first time in {@code (from, limit]} at which a gap in the received spans begins or ends. */
+        long findCoverageChange(long from, long limit);
+
+        /** Returns whether the stream is paused or closed, or its source has shown a sign of life in the last 500 ms. */
         boolean isSourceResponsive();
     }
 

@@ -227,7 +227,9 @@ public final class FeedReceiver {
     }
 
     private boolean isHealthy(Upstream upstream) {
-        return upstream.isProducing(HEDGE_SILENCE_NANOS) && upstream.getRetainedFrom() <= feed.getStableFrontier();
+        return upstream.isProducing(HEDGE_SILENCE_NANOS)
+                && upstream.getRetainedFrom() <= feed.getStableFrontier()
+                && upstreams.stream().noneMatch(other -> upstream.isBehind(other, HEDGE_SILENCE_NANOS));
     }
 
     private void subscribeToFirst(int count) {

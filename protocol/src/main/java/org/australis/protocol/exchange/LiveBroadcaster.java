@@ -77,8 +77,8 @@ public final class LiveBroadcaster {
     /** Pushes a segment, unless it is stable backlog, which is only announced. */
     public void publish(Segment segment, long originNanos, boolean isRevision) {
         if (segment.isStable()) {
-            pushedLastStableSegment =
-                    originNanos != OriginTimeline.NO_ORIGIN || (pushedLastStableSegment && segment.getRowCount() == 0);
+            pushedLastStableSegment = originNanos != OriginTimeline.NO_ORIGIN
+                    || (pushedLastStableSegment && (segment.getRowCount() == 0 || segment.to() == Timestamps.END));
             if (!pushedLastStableSegment) {
                 announceStableFrontier(segment.to());
                 return;

@@ -34,6 +34,7 @@ final class Upstream implements SessionHandler {
     private long liveFrontier = Timestamps.BEGINNING;
     private long retainedFrom = Timestamps.BEGINNING;
     private long nextFetchNanos;
+    private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
     private int absentWeight;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
@@ -66,6 +67,11 @@ final class Upstream implements SessionHandler {
     /** Returns the weight of the input that is absent from the replica's newest segment. */
     int getAbsentWeight() {
         return absentWeight;
+    }
+
+    /** Returns whether the replica's newest input was sent more than {@code lagNanos} before that of {@code other}. */
+    boolean isBehind(Upstream other, long lagNanos) {
+        return other.newestOriginNanos > newestOriginNanos + lagNanos;
     }
 
     List<MissingInput> getStalledOn() {
@@ -127,10 +133,9 @@ final class Upstream implements SessionHandler {
                     stableFrontier = Math.max(stableFrontier, segment.to());
                 }
                 long origin = data.originNanos();
-                receiver.acceptLive(
-                        segment,
-                        origin == OriginTimeline.NO_ORIGIN ? origin : source.toLocalNanos(origin),
-                        data.isRevision());
+                long localOrigin = origin == OriginTimeline.NO_ORIGIN ? origin : source.toLocalNanos(origin);
+                newestOriginNanos = Math.max(newestOriginNanos, localOrigin);
+                receiver.acceptLive(segment, localOrigin, data.isRevision());
             }
             case FeedMessage.Progress progress -> {
                 hasAnswered = true;

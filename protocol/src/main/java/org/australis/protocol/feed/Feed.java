@@ -121,6 +121,27 @@ public final class Feed {
         return limit;
     }
 
+    /** Returns the first time in {@code (from, limit]} at which a gap begins or ends, or the absent input changes. */
+    public long findAbsenceChange(long from, long limit) {
+        if (limit <= log.getEnd()) {
+            return limit;
+        }
+        long cursor = Math.max(from, log.getEnd());
+        int weight = 0;
+        for (Segment segment : overlay.findOverlapping(cursor, limit)) {
+            int segmentWeight = MissingInputs.weighAbsentInput(segment.missing());
+            if (cursor == from && segment.from() > from) {
+                return segment.from();
+            }
+            if (cursor > from && (segment.from() > cursor || segmentWeight != weight)) {
+                return cursor;
+            }
+            weight = segmentWeight;
+            cursor = segment.to();
+        }
+        return cursor == from ? limit : Math.min(cursor, limit);
+    }
+
     /** Discards the stable segments before {@code time}. */
     public void trim(long time) {
         log.trim(time);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -27,12 +28,14 @@ import org.australis.simulation.workload.Topology;
  * is true for a subset of the input. The latter is checked for monotonic and masked queries.
  */
 final class Stall implements Invariant {
-    /** Whether input can reach the subscriber. */
-    private record Supply(boolean any, boolean all) {
-        static final Supply NO_INPUTS = new Supply(false, true);
+    /** Whether any input can reach the subscriber, and the sources and fragments that cannot. */
+    private record Supply(boolean any, Set<String> missing) {
+        static final Supply NO_INPUTS = new Supply(false, Set.of());
 
         Supply combine(Supply other) {
-            return new Supply(any || other.any, all && other.all);
+            Set<String> allMissing = new TreeSet<>(missing);
+            allMissing.addAll(other.missing);
+            return new Supply(any || other.any, allMissing);
         }
     }
 
@@ -49,7 +52,7 @@ final class Stall implements Invariant {
         ReceiptCursor cursor = new ReceiptCursor(subscriber);
         Map<String, Set<String>> formerReplicas = new HashMap<>();
         long lastAnyTime = subscriber.getStartTime();
-        long lastAllTime = subscriber.getStartTime();
+        Map<String, Long> missingSinceTimes = new HashMap<>();
         // A fault begins up to one tick after the last sample without it.
         long boundNanos = subscriber.getQuery().maxDelayNanos() + InputData.TICK_NANOS;
         for (Map.Entry<Integer, ClusterSample> entry : history.samples().entrySet()) {
@@ -63,7 +66,10 @@ final class Stall implements Invariant {
             Supply supply = new SupplySearch(history.topology(), entry.getValue(), subscriber, query, formerReplicas)
                     .findStageSupply(query.stages().size() - 1);
             lastAnyTime = supply.any() ? now : lastAnyTime;
-            lastAllTime = supply.all() ? now : lastAllTime;
+            // Input is reported as missing by output that is computed without it, which takes other input.
+            missingSinceTimes.keySet().retainAll(supply.any() ? supply.missing() : Set.of());
+            supply.missing().forEach(name -> missingSinceTimes.putIfAbsent(name, now - InputData.TICK_NANOS));
+            long lastAllTime = missingSinceTimes.values().stream().reduce(now, Math::min);
             cursor.advanceTo(now);
             QueryEvent.Status status = cursor.getStatus();
             // Input that a paused node had buffered may end a stall that has been reported.
@@ -144,11 +150,13 @@ final class Stall implements Invariant {
             Supply supply = Supply.NO_INPUTS;
             List<List<String>> fragments = query.stages().get(stage).replicasByPartition();
             for (int partition = 0; partition < fragments.size(); partition++) {
-                Set<String> replicas = formerReplicas.computeIfAbsent(
-                        ClusterSampler.getFragmentName(query, stage, partition), key -> new HashSet<>());
+                String fragmentName = ClusterSampler.getFragmentName(query, stage, partition);
+                Set<String> replicas = formerReplicas.computeIfAbsent(fragmentName, key -> new HashSet<>());
                 replicas.addAll(fragments.get(partition));
                 supply = supply.combine(
-                        replicas.stream().anyMatch(this::isAvailable) ? inputs : new Supply(false, false));
+                        replicas.stream().anyMatch(this::isAvailable)
+                                ? inputs
+                                : new Supply(false, Set.of(fragmentName)));
             }
             return supply;
         }
@@ -158,8 +166,9 @@ final class Stall implements Invariant {
             for (int site = 0; site < topology.getSiteCount(); site++) {
                 if (InputData.listTables(site).contains(table)
                         && subscriber.getQuery().template().readsSite(site)) {
-                    boolean available = isAvailable(Topology.getSourceName(site));
-                    supply = supply.combine(new Supply(available, available));
+                    String source = Topology.getSourceName(site);
+                    supply = supply.combine(
+                            isAvailable(source) ? new Supply(true, Set.of()) : new Supply(false, Set.of(source)));
                 }
             }
             return supply;

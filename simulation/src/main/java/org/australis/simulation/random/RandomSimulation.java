@@ -72,7 +72,7 @@ public final class RandomSimulation {
         for (int first = 0; first < regions.size(); first++) {
             for (int second = 0; second < first; second++) {
                 world.getNetwork()
-                        .setRoundTrip(regions.get(first), regions.get(second), random.nextInt(10, 150) * MILLISECOND);
+                        .setRoundTrip(regions.get(first), regions.get(second), random.nextInt(10, 140) * MILLISECOND);
             }
         }
     }

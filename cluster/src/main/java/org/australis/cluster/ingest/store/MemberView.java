@@ -248,6 +248,17 @@ public final class MemberView implements PartitionView {
         }
 
         @Override
+        public long findCoverageChange(long from, long limit) {
+            List<Span> gaps = received.findGaps(from, limit);
+            if (gaps.isEmpty()) {
+                return limit;
+            }
+            return gaps.getFirst().from() > from
+                    ? gaps.getFirst().from()
+                    : gaps.getFirst().to();
+        }
+
+        @Override
         public boolean isSourceResponsive() {
             return store.getCommitted().getStream(index).getState() != StreamState.ACTIVE
                     || clock.monotonicNanos() < activityExpiryNanos;
