@@ -154,6 +154,20 @@ class IngestFailoverTest {
         assertThat(cluster.getEntry().epoch()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 20_500, 21_000, 21_500, 22_000, 22_500, 23_000})
+    void keepsItsSetWhenASplitWithoutTheCatalogHeals(int splitMillis) {
+        IngestCluster cluster = new IngestCluster(9);
+        TestSite site = cluster.startSite();
+        cluster.network.isolate(HOME, "r04");
+        cluster.world.runFor(splitMillis * MILLISECOND);
+        cluster.network.heal();
+        cluster.world.runFor(6 * SECOND);
+
+        site.finishAndVerify();
+        assertThat(cluster.getEntry().epoch()).isEqualTo(1);
+    }
+
     @Test
     void cutOffRegionServesLiveRowsWithoutAnyPrimary() {
         IngestCluster cluster = new IngestCluster(6);

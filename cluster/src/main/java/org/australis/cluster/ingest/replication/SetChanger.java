@@ -28,6 +28,7 @@ final class SetChanger {
     private final RecoveryDelay recoveryDelay = new RecoveryDelay();
     private boolean busy;
     private boolean closed;
+    private boolean catalogFailed;
     private long nextAttemptNanos;
     private long nextRepairNanos;
 
@@ -45,6 +46,7 @@ final class SetChanger {
             return;
         }
         recoveryDelay.reset();
+        catalogFailed = false;
         if (!entry.predecessors().isEmpty()) {
             if (historyComplete && isIdle()) {
                 submitEntry(new PartitionEntry(entry.id(), entry.epoch(), entry.members()));
@@ -59,6 +61,11 @@ final class SetChanger {
 
     /** Proposes a set of this node and the best others that answer, preferring {@code preferredNodes}. */
     void proposeChange(List<String> preferredNodes) {
+        if (catalogFailed) {
+            // A proposal that waits for the catalog would evict a member just when a split heals.
+            confirmEpoch(() -> nextAttemptNanos = 0);
+            return;
+        }
         if (!isIdle() || replica.isDiskFull()) {
             return;
         }
@@ -127,12 +134,14 @@ final class SetChanger {
         Futures.addCallbacks(
                 future,
                 value -> {
+                    catalogFailed = false;
                     finishCall();
                     if (!closed) {
                         callback.accept(value);
                     }
                 },
                 error -> {
+                    catalogFailed = true;
                     finishCall();
                     LOG.debug(
                             "Catalog call for {} failed: {}", replica.getEntry().id(), error.getMessage());
