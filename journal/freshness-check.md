@@ -60,3 +60,8 @@ all their rows, and the others still fail. The row count was the same, 2,802 per
 
 DuckDB joins on `sky_cell` by hashing and tests the time bounds afterwards, so the self-joins should be quadratic in the
 length of the run. They were evaluated in 5 s slices from the start, and the unsliced form was not timed.
+
+The first full-size run, 120 s long, filled the disk: DuckDB spilled 77 GB. The oracle had been tried on 30 s and one family
+at a time, and now it ran 32 queries at once, among them top-N queries that sort all their input. Tumbling windows are
+therefore sliced too, at most three unsliced queries run at once, and DuckDB's memory and spill space are limited. The whole
+process then peaked at 22 GB on 60 s of traffic.

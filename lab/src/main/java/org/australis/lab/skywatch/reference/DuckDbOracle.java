@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,16 +29,20 @@ import org.duckdb.DuckDBConnection;
 /**
  * Evaluates the unchanged views of {@code oracle.sql} in DuckDB. It is thread-safe.
  *
- * <p>Only the {@code detections} view is restricted, in two ways that cannot change a result. DuckDB's joins take time
- * quadratic in the length of the run, so the three families that join within a fraction of a second are evaluated in
- * slices of {@code due_ts}, each over the input of that slice and a margin. And {@code beam_health}, which copies each
- * row into up to 60 windows, reads only the rows that can share a window with one that passes its HAVING clause.
+ * <p>Only the {@code detections} view is restricted, in two ways that cannot change a result. Short joins and tumbling
+ * windows are evaluated in slices of {@code due_ts}, each over the input of that slice and a margin, since their time or
+ * memory would otherwise grow with the length of the run. And {@code beam_health}, which copies each row into up to 60
+ * windows, reads only the rows that can share a window with one that passes its HAVING clause.
  */
 public final class DuckDbOracle implements AutoCloseable {
     private static final String DETECTION_LOG_TABLE = "detection_log";
-    private static final long SLICE_DURATION = 5 * Timestamps.SECOND;
-    /** The inputs of a row of a sliced family are at most 500 ms from its {@code due_ts}. */
+    private static final long JOIN_SLICE_DURATION = 5 * Timestamps.SECOND;
+    /** A multiple of the size of every tumbling window. */
+    private static final long WINDOW_SLICE_DURATION = 10 * Timestamps.SECOND;
+    /** The inputs of a row of a sliced join are at most 500 ms from its {@code due_ts}. */
     private static final long SLICE_MARGIN = 600 * Timestamps.MILLISECOND;
+    /** DuckDB spreads a query over all cores if its input is long, so more of them at once would only cost memory. */
+    private static final int MAX_CONCURRENT_UNSLICED_QUERIES = 3;
 
     /** Captures the window size in seconds and the threshold of a {@code beam_health} query. */
     private static final Pattern PEAK_CONDITION =
@@ -59,6 +64,7 @@ public final class DuckDbOracle implements AutoCloseable {
               + cos(radians(decl1)) * cos(radians(decl2)) * pow(sin(radians(ra2 - ra1) / 2), 2)))));
             """;
 
+    private final Semaphore unslicedQueryPermits = new Semaphore(MAX_CONCURRENT_UNSLICED_QUERIES);
     private final SkyWatchInput input;
     private final DuckDBConnection database;
 
@@ -69,6 +75,8 @@ public final class DuckDbOracle implements AutoCloseable {
         settings.setProperty("autoinstall_known_extensions", "false");
         settings.setProperty("autoload_known_extensions", "false");
         settings.setProperty("preserve_insertion_order", "false");
+        settings.setProperty("memory_limit", "50%");
+        settings.setProperty("max_temp_directory_size", "8GB");
         settings.setProperty("temp_directory", spillDirectory.toString());
         database = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:", settings);
         try (Statement statement = database.createStatement()) {
@@ -84,6 +92,17 @@ public final class DuckDbOracle implements AutoCloseable {
 
     /** Returns the query's rows with the column types of {@code schema}. Their result times are their due times. */
     public QueryResult evaluateQuery(SkyWatchQuery query, Schema schema) {
+        List<Span> slices = listSlices(query.family());
+        int permitCount = slices.size() == 1 ? 1 : 0;
+        unslicedQueryPermits.acquireUninterruptibly(permitCount);
+        try {
+            return evaluateSlices(query, schema, slices);
+        } finally {
+            unslicedQueryPermits.release(permitCount);
+        }
+    }
+
+    private QueryResult evaluateSlices(SkyWatchQuery query, Schema schema, List<Span> slices) {
         try (Connection connection = database.duplicate();
                 Statement statement = connection.createStatement()) {
             checkColumnNames(statement, query, schema);
@@ -93,7 +112,7 @@ public final class DuckDbOracle implements AutoCloseable {
                 statement.execute("SET VARIABLE peak_snr = " + peakCondition.group(2));
             }
             BatchBuilder builder = new BatchBuilder(schema, 0);
-            for (Span slice : listSlices(query.family())) {
+            for (Span slice : slices) {
                 restrictInput(statement, slice.from() - SLICE_MARGIN, slice.to() + SLICE_MARGIN);
                 try (ResultSet rows = statement.executeQuery(formatSelect(query, schema, slice))) {
                     appendRows(builder, schema, rows);
@@ -121,16 +140,18 @@ public final class DuckDbOracle implements AutoCloseable {
 
     /** Returns spans of {@code due_ts} that together cover all valid times. */
     private List<Span> listSlices(QueryFamily family) {
-        boolean isSliced = family == QueryFamily.PAIR_COINCIDENCE
-                || family == QueryFamily.CONE_COINCIDENCE
-                || family == QueryFamily.RFI_VETO;
+        long duration = switch (family) {
+            case PAIR_COINCIDENCE, CONE_COINCIDENCE, RFI_VETO -> JOIN_SLICE_DURATION;
+            case SITE_CLUSTER, SKY_HOTSPOT, BRIGHTEST -> WINDOW_SLICE_DURATION;
+            case BEAM_HEALTH, COUNTERPART, BURST_SESSION, TRANSIENT_ALERT -> Timestamps.END;
+        };
         List<Span> slices = new ArrayList<>();
         long from = Timestamps.MIN_ROW_TIME;
-        for (long to = input.getStartTime() + SLICE_DURATION;
-                isSliced && to < input.getEndTime();
-                to += SLICE_DURATION) {
-            slices.add(new Span(from, to));
-            from = to;
+        long edge = Timestamps.add(input.getStartTime() - input.getStartTime() % duration, duration);
+        for (; edge < input.getEndTime(); edge += duration) {
+            // A window is due at its end, so the one that ends at the edge belongs to the slice that has its input.
+            slices.add(new Span(from, edge + Timestamps.MICROSECOND));
+            from = edge + Timestamps.MICROSECOND;
         }
         slices.add(new Span(from, Timestamps.MAX_ROW_TIME));
         return slices;

@@ -53,15 +53,17 @@ public final class RunVerifier {
         addParameters();
         ReferenceResults references = ReferenceResults.computeViews(run.input(), listRequiredViews());
         progress.accept("computed the in-process results");
-        report.addGateFailures(OracleCheck.findDifferences(
-                run.input(), run.options().queries(), references, outputDirectory.resolve("duckdb")));
-        progress.accept("compared them with DuckDB");
         report.addGateFailures(run.subscriptions().parallelStream()
                 .flatMap(history -> findRecordErrors(history, references))
                 .toList());
         if (run.load().unacknowledgedSegmentCount() > 0) {
             report.addGateFailures(
                     List.of(run.load().unacknowledgedSegmentCount() + " segments were never acknowledged"));
+        }
+        if (report.listGateFailures().isEmpty()) {
+            report.addGateFailures(OracleCheck.findDifferences(
+                    run.input(), run.options().queries(), references, outputDirectory.resolve("duckdb")));
+            progress.accept("compared them with DuckDB");
         }
         run.exitedNodes().forEach(node -> report.addBrokenPromise(node + " exited by itself; see its log"));
 
@@ -91,7 +93,7 @@ public final class RunVerifier {
         return views;
     }
 
-    /** The failure-free result has been compared with the oracle, so equality with it implies equality with both. */
+    /** The failure-free result is compared with the oracle, so equality with it implies equality with both. */
     private static Stream<String> findRecordErrors(SubscriptionHistory history, ReferenceResults references) {
         QueryResult expected = references.getResult(history.getQuery(), InputView.COMPLETE);
         return Stream.concat(

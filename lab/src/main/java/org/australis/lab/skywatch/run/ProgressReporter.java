@@ -36,9 +36,11 @@ final class ProgressReporter implements AutoCloseable {
                     > sample.time() - history.getQuery().maxDelayNanos());
             listener.onProgress(String.format(
                     Locale.ROOT,
-                    "nodes %.1f cores, WAN %.1f MB/s, peak disk %.1f GB, %d segments unacknowledged, "
+                    "cores: nodes %.1f, emulator %.1f, harness %.1f; WAN %.1f MB/s, peak disk %.1f GB, %d segments unacknowledged, "
                             + "%d of %d subscriptions not stable%s",
                     sample.computeRate(previous, ResourceSample::nodeCpuNanos),
+                    sample.computeRate(previous, ResourceSample::emulatorCpuNanos),
+                    sample.computeRate(previous, ResourceSample::harnessCpuNanos),
                     sample.computeRate(previous, ResourceSample::wanByteCount) * 1e3,
                     monitor.updatePeakDiskBytes() / 1e9,
                     load.countUnacknowledgedSegments(),
