@@ -21,6 +21,9 @@ final class MemberConnection {
     private static final long MAX_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
 
     private static final long MAX_RECEIPT_DELAY_NANOS = 150 * Timestamps.MILLISECOND;
+    /** A longer round trip is a fault of the member or its link, however long it has lasted. */
+    private static final long MAX_ROUND_TRIP_NANOS = 300 * Timestamps.MILLISECOND;
+
     private static final long HEARTBEAT_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
 
     /** Receives the events of both sessions. */
@@ -67,7 +70,8 @@ final class MemberConnection {
         return liveSession.getSilenceNanos() < MAX_SILENCE_NANOS
                 && (sendTimes.isEmpty()
                         || endpoint.monotonicNanos() - sendTimes.getFirst()
-                                < MAX_RECEIPT_DELAY_NANOS + liveSession.getRoundTripNanos());
+                                < MAX_RECEIPT_DELAY_NANOS
+                                        + Math.min(liveSession.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS));
     }
 
     /** Sends a segment with its origin, or returns false for lack of credit. */

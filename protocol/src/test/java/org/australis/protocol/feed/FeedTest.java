@@ -2,6 +2,7 @@ package org.australis.protocol.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -95,6 +96,22 @@ class FeedTest {
         assertThat(feed.accept(createSegment(0, 2, 1), true)).isEmpty();
         assertThat(feed.accept(other, false)).isEmpty();
         assertThat(feed.accept(other, true)).containsExactly(new Span(0, 2));
+    }
+
+    @Test
+    void absenceChangesAtGapsAndWhereOtherInputIsAbsent() {
+        Feed feed = new Feed(storage, "feed", 0);
+        feed.accept(createSegment(0, 10, 0), false);
+        feed.accept(createSegment(10, 20, 1), false);
+        feed.accept(createSegment(20, 30, 1), false);
+        feed.accept(createSegment(30, 40, 2), false);
+        feed.accept(createSegment(50, 60, 2), false);
+        List<Long> changes = new ArrayList<>();
+        for (long time = 5; time < 100; time = changes.getLast()) {
+            changes.add(feed.findAbsenceChange(time, 100));
+        }
+        assertThat(changes).containsExactly(10L, 30L, 40L, 50L, 60L, 100L);
+        assertThat(feed.findAbsenceChange(12, 25)).isEqualTo(25);
     }
 
     @Test
