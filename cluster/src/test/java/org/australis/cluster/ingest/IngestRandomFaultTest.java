@@ -34,7 +34,7 @@ class IngestRandomFaultTest {
     private static final long[] REGRESSION_SEEDS = {111, 125, 466, 609, 819};
 
     private final Map<Long, Long> digestsByTick = new HashMap<>();
-    private final Map<PartitionView, Long> checkedTicks = new IdentityHashMap<>();
+    private final IdentityHashMap<PartitionView, Long> checkedTicks = new IdentityHashMap<>();
     private final Map<String, SimulatedDisk> diskBackups = new HashMap<>();
     private IngestCluster cluster;
     private SimulatedWorld world;

@@ -158,6 +158,8 @@ class StreamAdministrationTest {
     void pausedStreamsFollowTheActiveOnesOfOtherRegions() {
         TestSite site = cluster.startSite();
         create(describeSite(1, "r03", BEGINNING, true));
+        create(describeSite(2, "r02", BEGINNING, true));
+        create(describeSite(3, "r04", BEGINNING, true));
         world.runFor(3 * SECOND);
         PartitionId id = new PartitionId(TABLE, "r03");
         String member = cluster.catalog
@@ -173,6 +175,12 @@ class StreamAdministrationTest {
         world.runFor(3 * SECOND);
         assertThat(paused.getCommittedFrontier()).isEqualTo(site.getBoundary());
         assertThat(paused.isSourceResponsive()).isTrue();
+
+        long lastRowTime = site.getBoundary() + 5;
+        cluster.await(site.sender.send(
+                IngestCluster.listStreamNames(0), site.getBoundary(), END, TestSite.buildRows(lastRowTime, 0, 0, 1)));
+        world.runFor(SECOND);
+        assertThat(paused.getCommittedFrontier()).isEqualTo(lastRowTime + 1);
     }
 
     @Test

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.australis.cluster.catalog.Catalog;
@@ -20,6 +21,7 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +37,7 @@ public final class PauseFiller {
     private final Catalog catalog;
     private final Member member;
     private final PartitionCaller caller;
-    private final Map<PartitionId, Long> remoteFrontiers = new HashMap<>();
+    private final Map<PartitionId, StreamMethods.Description> remoteDescriptions = new HashMap<>();
     private final Set<PartitionId> pendingPartitions = new HashSet<>();
 
     public PauseFiller(Endpoint endpoint, Catalog catalog, Member member) {
@@ -44,15 +46,16 @@ public final class PauseFiller {
         caller = new PartitionCaller(endpoint, catalog);
     }
 
-    /** Returns the median boundary of the active streams that have one, or the latest time if no stream is active. */
-    static long findActiveFrontier(PartitionState state) {
+    /** Returns the median boundary of the active streams that have one, or null if no stream is active. */
+    static @Nullable Long findActiveFrontier(PartitionState state) {
         BitSet activeStreams = state.findStreams(StreamState.ACTIVE);
-        return activeStreams.isEmpty()
-                ? state.getLatestTime()
-                : findMedian(activeStreams.stream()
-                        .mapToLong(index -> Math.min(
-                                state.getLatestTime(),
-                                state.getStream(index).getCoverage().getLastBoundary())));
+        if (activeStreams.isEmpty()) {
+            return null;
+        }
+        return findMedian(activeStreams.stream()
+                .mapToLong(index -> Math.min(
+                        state.getLatestTime(),
+                        state.getStream(index).getCoverage().getLastBoundary())));
     }
 
     static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time) {
@@ -65,15 +68,33 @@ public final class PauseFiller {
         PartitionState logged = member.getStore().getLogged();
         BitSet pausedStreams = logged.findStreams(StreamState.PAUSED);
         if (pausedStreams.isEmpty()) {
-            remoteFrontiers.clear();
+            remoteDescriptions.clear();
             return;
         }
-        long time = findActiveFrontier(logged);
-        if (!hasResponsiveSource()) {
-            requestRemoteFrontiers();
-            time = Math.max(time, findMedian(remoteFrontiers.values().stream().mapToLong(Long::longValue)));
+        fillStreams(primary, logged, pausedStreams, findFillTime(logged));
+    }
+
+    private long findFillTime(PartitionState logged) {
+        Long localFrontier = findActiveFrontier(logged);
+        if (localFrontier != null && hasResponsiveSource()) {
+            return localFrontier;
         }
-        fillStreams(primary, logged, pausedStreams, time);
+        List<PartitionEntry> partitions = PartitionCaller.listPartitions(
+                catalog.getSnapshot(), member.getEntry().id().table());
+        requestRemoteDescriptions(partitions);
+        List<Long> frontiers = remoteDescriptions.values().stream()
+                .map(StreamMethods.Description::activeFrontier)
+                .filter(Objects::nonNull)
+                .toList();
+        if (localFrontier == null && frontiers.isEmpty() && remoteDescriptions.size() == partitions.size() - 1) {
+            // The table has no active stream, so queries may finish the input of the closed ones.
+            return remoteDescriptions.values().stream()
+                    .mapToLong(StreamMethods.Description::latestTime)
+                    .reduce(logged.getLatestTime(), Math::max);
+        }
+        return Math.max(
+                localFrontier == null ? Timestamps.BEGINNING : localFrontier,
+                findMedian(frontiers.stream().mapToLong(Long::longValue)));
     }
 
     private boolean hasResponsiveSource() {
@@ -83,9 +104,9 @@ public final class PauseFiller {
                 .anyMatch(index -> views.get(index).isSourceResponsive());
     }
 
-    private void requestRemoteFrontiers() {
+    private void requestRemoteDescriptions(List<PartitionEntry> partitions) {
         PartitionId ownId = member.getEntry().id();
-        for (PartitionEntry entry : PartitionCaller.listPartitions(catalog.getSnapshot(), ownId.table())) {
+        for (PartitionEntry entry : partitions) {
             PartitionId id = entry.id();
             if (!id.equals(ownId) && pendingPartitions.add(id)) {
                 Futures.addCallbacks(
@@ -96,11 +117,11 @@ public final class PauseFiller {
                                 REMOTE_TIMEOUT_NANOS),
                         description -> {
                             pendingPartitions.remove(id);
-                            remoteFrontiers.put(id, description.activeFrontier());
+                            remoteDescriptions.put(id, description);
                         },
                         error -> {
                             pendingPartitions.remove(id);
-                            remoteFrontiers.remove(id);
+                            remoteDescriptions.remove(id);
                             LOG.debug("Cannot read the frontier of {}: {}", id, error.getMessage());
                         });
             }
