@@ -65,3 +65,8 @@ The first full-size run, 120 s long, filled the disk: DuckDB spilled 77 GB. The 
 at a time, and now it ran 32 queries at once, among them top-N queries that sort all their input. Tumbling windows are
 therefore sliced too, at most three unsliced queries run at once, and DuckDB's memory and spill space are limited. The whole
 process then peaked at 22 GB on 60 s of traffic.
+
+Loading was slow for another reason: outside a transaction, DuckDB's appender commits every 2,048 rows, and commits are
+serialized. One transaction per thread cut the load of 28 million rows from 17 and 30 s, in two runs, to 6.6 s. With that,
+all 200 queries over 130 s of traffic took 23 s in Australis and 126 s in DuckDB, at a load average of about 70 from other
+work. DuckDB peaked at 12 GB.

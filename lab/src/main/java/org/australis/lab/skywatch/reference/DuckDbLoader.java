@@ -69,11 +69,16 @@ final class DuckDbLoader {
             long endTick,
             LongFunction<Batch> generator) {
         try (DuckDBConnection connection = database.duplicate();
-                DuckDBAppender appender = connection.createAppender(table)) {
-            for (long tick = firstTick; tick < endTick; tick++) {
-                appendRows(appender, schema, generator.apply(tick));
+                Statement statement = connection.createStatement()) {
+            // Outside a transaction, the appender commits every 2,048 rows, and commits are serialized.
+            statement.execute("BEGIN");
+            try (DuckDBAppender appender = connection.createAppender(table)) {
+                for (long tick = firstTick; tick < endTick; tick++) {
+                    appendRows(appender, schema, generator.apply(tick));
+                }
+                appender.flush();
             }
-            appender.flush();
+            statement.execute("COMMIT");
         } catch (SQLException exception) {
             throw new IllegalStateException("cannot load " + table + " into DuckDB", exception);
         }
