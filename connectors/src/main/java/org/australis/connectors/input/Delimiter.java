@@ -110,6 +110,9 @@ public final class Delimiter {
 
     @Override
     public String toString() {
-        return character == WHITESPACE.character ? "whitespace" : character == '\t' ? "tab" : "'" + character + "'";
+        if (character == WHITESPACE.character) {
+            return "whitespace";
+        }
+        return character == '\t' ? "tab" : "'" + character + "'";
     }
 }

@@ -78,7 +78,7 @@ final class HeaderReader {
         return titleLines;
     }
 
-    /** Without a header, the delimiter is the one that yields a field per name, or else the most fields. */
+    /** Without a header, the delimiter is the one that yields a field per name, or the closest count. */
     private Delimiter selectDelimiter(String line) {
         return delimiters.stream()
                 .min(Comparator.comparingInt(
@@ -116,6 +116,9 @@ final class HeaderReader {
         String cause = "expected a JSON object, or a header that names the columns of table '" + table.name()
                 + "', but found " + Values.quoteText(first.text())
                 + "; describe another layout with the columns and delimiter options";
+        if (first.text().matches("\\s*\\[\\s*(\\{.*)?")) {
+            cause = "the file is a JSON array; expected JSON Lines, with one object per line";
+        }
         boolean isUtf8 = first.validUtf8() && first.text().indexOf('\0') < 0;
         return input.createError(first.lineNumber(), isUtf8 ? cause : TextRecord.ENCODING_CAUSE);
     }

@@ -41,7 +41,7 @@ final class RecordReader {
             converter = new RecordConverter(input, table, layout, format, streams);
             RowChunk titles = converter.convertRecords(header.getTitleLines());
             if (!titles.getRows().isEmpty()) {
-                throw input.createError(titles.createRejection(0, "", "").line(), "a row of data is above the header");
+                throw input.createError(titles.getLineNumber(0), "a row of data is above the header");
             }
             for (TextRecord line; (line = lines.readLine()) != null; ) {
                 if (!line.text().isBlank() && !layout.isComment(line.text())) {

@@ -27,6 +27,10 @@ public final class RowChunk {
         return rejections;
     }
 
+    long getLineNumber(int row) {
+        return rowRecords.get(row).lineNumber();
+    }
+
     /** Describes why one of the rows is rejected after all. */
     public Rejection createRejection(int row, String column, String cause) {
         TextRecord source = rowRecords.get(row);

@@ -2,7 +2,6 @@ package org.australis.connectors.input;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.stream.IntStream;
@@ -16,7 +15,8 @@ public final class RowSorter {
     /** What all sorters of a process may hold together: half of the heap. */
     public static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
-    private final PriorityQueue<SortedRun> runs = new PriorityQueue<>(Comparator.comparingLong(SortedRun::getNextTime));
+    private final PriorityQueue<SortedRun> runs =
+            new PriorityQueue<>((left, right) -> Long.compare(left.nextTime, right.nextTime));
     private final long maxBytes;
     private long heldBytes;
     private long addedRowCount;
@@ -32,13 +32,17 @@ public final class RowSorter {
         int firstRow;
         int nextRow;
 
+        /** The time of {@code nextRow}, or END. The heap compares it without loading the rows. */
+        long nextTime;
+
         SortedRun(Batch rows) {
             this.rows = rows;
             rowBytes = rows.estimateBytes() / rows.rowCount();
+            nextTime = rows.times()[0];
         }
 
-        long getNextTime() {
-            return rows.times()[nextRow];
+        void skipRow() {
+            nextTime = ++nextRow < rows.rowCount() ? rows.times()[nextRow] : Timestamps.END;
         }
     }
 
@@ -74,7 +78,7 @@ public final class RowSorter {
 
     /** Returns the time of the earliest remaining row, or {@code Timestamps.END}. */
     public long getNextTime() {
-        return runs.isEmpty() ? Timestamps.END : runs.element().getNextTime();
+        return runs.isEmpty() ? Timestamps.END : runs.element().nextTime;
     }
 
     /** Returns the nanosecond after the latest row ever added, or {@code Timestamps.BEGINNING}. */
@@ -99,10 +103,10 @@ public final class RowSorter {
             long otherRunsTime = getNextTime();
             do {
                 releasedBytes += run.rowBytes;
-                to = releasedBytes >= targetBytes ? run.getNextTime() + 1 : to;
-                run.nextRow++;
+                to = releasedBytes >= targetBytes ? run.nextTime + 1 : to;
+                run.skipRow();
                 rowCount++;
-            } while (run.nextRow < run.rows.rowCount() && run.getNextTime() < to && run.getNextTime() <= otherRunsTime);
+            } while (run.nextTime < to && run.nextTime <= otherRunsTime);
             if (run.nextRow < run.rows.rowCount()) {
                 runs.add(run);
             }

@@ -2,6 +2,7 @@ package org.australis.core.value;
 
 import java.math.BigDecimal;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 
 /** Parses decimal numbers. Surrounding whitespace is ignored. */
@@ -9,7 +10,33 @@ public final class NumberParser {
     /** Bounds the text length and the exponent, because the cost of exact arithmetic grows faster than either. */
     private static final int MAX_DIGIT_COUNT = 1100;
 
+    /** What {@link #parseDigits} returns for any other text. */
+    static final long NOT_DIGITS = -1;
+
+    /** Up to this many digits, and the powers of ten up to this exponent, are exact as a double. */
+    private static final int MAX_EXACT_DIGIT_COUNT = 15;
+
+    private static final long[] POWERS_OF_TEN = IntStream.rangeClosed(0, MAX_EXACT_DIGIT_COUNT)
+            .mapToLong(exponent -> Math.powExact(10L, exponent))
+            .toArray();
+
     private NumberParser() {}
+
+    /** Returns the value of {@code text[from, to)} if that is 1 to 18 ASCII digits, or else {@link #NOT_DIGITS}. */
+    static long parseDigits(String text, int from, int to) {
+        if (to <= from || to - from > 18) {
+            return NOT_DIGITS;
+        }
+        long value = 0;
+        for (int index = from; index < to; index++) {
+            int digit = text.charAt(index) - '0';
+            if (digit < 0 || digit > 9) {
+                return NOT_DIGITS;
+            }
+            value = value * 10 + digit;
+        }
+        return value;
+    }
 
     /**
      * Parses a number exactly.
@@ -34,6 +61,22 @@ public final class NumberParser {
 
     /** Parses a number, NaN, Inf or Infinity, in any letter case. A finite number that overflows is refused. */
     public static double parseDouble(String text) {
+        int start = text.startsWith("-") ? 1 : 0;
+        int point = text.indexOf('.');
+        int scale = point < 0 ? 0 : text.length() - point - 1;
+        if (text.length() - start <= MAX_EXACT_DIGIT_COUNT + (point < 0 ? 0 : 1)) {
+            long whole = parseDigits(text, start, point < 0 ? text.length() : point);
+            long fraction = point < 0 ? 0 : parseDigits(text, point + 1, text.length());
+            if (whole != NOT_DIGITS && fraction != NOT_DIGITS) {
+                // Both operands are exact, so the quotient is correctly rounded.
+                double magnitude = (double) (whole * POWERS_OF_TEN[scale] + fraction) / (double) POWERS_OF_TEN[scale];
+                return start == 0 ? magnitude : -magnitude;
+            }
+        }
+        return parseAnyDouble(text);
+    }
+
+    private static double parseAnyDouble(String text) {
         String stripped = text.strip();
         if (!hasOnlyNumberCharacters(stripped)) {
             return switch (stripped.toLowerCase(Locale.ROOT)) {

@@ -50,6 +50,12 @@ final class ValueConverter {
                 return number;
             }
         }
+        if (value instanceof String text) {
+            long number = NumberParser.parseDigits(text, 0, text.length());
+            if (number != NumberParser.NOT_DIGITS && number <= maximum) {
+                return number;
+            }
+        }
         BigDecimal decimal = readDecimal(type, value);
         if (decimal.compareTo(BigDecimal.valueOf(minimum)) < 0 || decimal.compareTo(BigDecimal.valueOf(maximum)) > 0) {
             throw createError(value, "is out of range for " + type + " (" + minimum + " to " + maximum + ")");
