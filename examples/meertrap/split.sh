@@ -27,8 +27,8 @@ $australis sql -f tables.sql
 $australis ingest pulsars $pulsars
 $australis sql -f queries.sql
 
-echo "== Replaying the detections at 200 times their speed"
-$australis ingest detections $detections --region r01 --speed 200 --close &
+echo "== Replaying the detections at 300 times their speed"
+$australis ingest detections $detections --region r01 --speed 300 --close &
 ingest_id=$!
 # Returns when the first minutes are stable, so the split falls inside the ingest.
 $australis subscribe activity --stable-only --format csv --until 2019-09-17T15:15:00Z

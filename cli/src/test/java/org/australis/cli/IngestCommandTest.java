@@ -68,6 +68,8 @@ class IngestCommandTest {
     void aRerunCompletesAnInterruptedIngestButOtherContentAddsNothing() throws IOException {
         createTable("resumed", 1);
         runCommand("ingest", "resumed", writeFile("1,1,10", "2,1,20")).assertSuccess();
+        runCommand("ingest", "resumed", writeFile("1,1,11", "2,1,20"), "--close")
+                .assertFailure("Committed spans cannot change");
         runCommand("ingest", "resumed", writeFile("1,1,11", "2,1,20", "3,1,31"), "--close")
                 .assertFailure("Committed spans cannot change");
         runCommand("ingest", "resumed", writeFile("1,1,10", "2,1,20", "3,1,30"), "--close")

@@ -122,7 +122,7 @@ class MeerTrapExampleTest {
                     "detections",
                     DETECTIONS,
                     "--speed",
-                    300,
+                    400,
                     "--close",
                     "--region",
                     "r01",

@@ -27,7 +27,7 @@ final class SegmentCutter {
     /**
      * All rows of {@code streams} in {@code [from, to)}.
      *
-     * @param endsResend whether it holds both a committed span of a stream and the new span that follows
+     * @param endsResend whether it holds the last committed span of a stream, after which the spans are new
      */
     record Segment(List<String> streams, long from, long to, Batch rows, boolean endsResend) {}
 
@@ -113,7 +113,7 @@ final class SegmentCutter {
                 to,
                 groups.size() == 1 ? rows : selectRows(rows, group.rows()),
                 group.cursors().stream()
-                        .anyMatch(cursor -> key.from() < cursor.committedFrontier && cursor.committedFrontier < to))));
+                        .anyMatch(cursor -> key.from() < cursor.committedFrontier && cursor.committedFrontier <= to))));
         return segments;
     }
 

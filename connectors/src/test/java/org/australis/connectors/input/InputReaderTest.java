@@ -84,6 +84,7 @@ class InputReaderTest {
                 Arguments.of(
                         "title\nts,source_name,sn\n2027-01-01,a,1\n",
                         "line 2: the header has no field for column 'snr'"),
+                Arguments.of("[\n{\"ts\":\"2027-01-01\"}\n]", "line 1: the file is a JSON array"),
                 Arguments.of("ts,source_name,snr,SNR\n", "several fields are named 'snr'"),
                 Arguments.of("2027-01-01,a,1\n", "line 1: expected a JSON object, or a header"),
                 Arguments.of("2027-01-01,a,1\n" + HEADER, "line 1: a row of data is above the header"),
@@ -133,6 +134,16 @@ class InputReaderTest {
         assertThatThrownBy(() -> readRows(table, overrides, "7 40587 1\n8 noon 1\n"))
                 .hasMessageContaining("line 2, column 'ts'")
                 .hasMessageContaining("'noon'");
+    }
+
+    @Test
+    void setConvertsOtherSpellings() throws Exception {
+        TableDefinition table =
+                parseTable("(ts TIMESTAMP(6), peak TIMESTAMP(6), snr DOUBLE, beam INT) WITH (time_column = 'ts')");
+        String assignments = "ts = REPLACE(ts, '/', '.'), snr = REPLACE(sigma, ',', '.'), beam = NULL,"
+                + " peak = TIMESTAMP '2027-01-31 12:00:00' + CAST(seconds AS DOUBLE) * INTERVAL '1' SECOND";
+        assertThat(readRows(table, Map.of("set", assignments), "ts;Sigma;seconds\n01/02/2027 12:00;13,36;0.25\n"))
+                .containsExactly("2027-02-01T12:00:00Z|2027-01-31T12:00:00.250Z|13.36|null");
     }
 
     @Test
