@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.run;
 
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ public final class BenchmarkRun {
     private static final Duration FINAL_LOAD_DURATION = Duration.ofSeconds(4);
 
     private static final double LOSS_PROBABILITY = 0.01;
-    private static final int QUERIES_PER_REQUEST = 5;
+    
 
     private final LocalCluster cluster;
     private final RunOptions options;
@@ -79,13 +80,8 @@ public final class BenchmarkRun {
         client.executeSql(SkyWatchWorkload.formatSchemaSql(options.retention()));
         client.loadReferenceTable(
                 SkyWatchWorkload.KNOWN_SOURCES_TABLE, options.createTraffic(0).getKnownSources());
-        for (int regionIndex = 0; regionIndex < options.cluster().regionCount(); regionIndex++) {
-            client.executeSql(SkyWatchWorkload.formatStreamSql(regionIndex));
-        }
-        options.queries().stream()
-                .map(SkyWatchQuery::sql)
-                .gather(Gatherers.windowFixed(QUERIES_PER_REQUEST))
-                .forEach(statements -> client.executeSql(String.join("\n", statements)));
+        client.executeSql(IntStream.range(0, options.cluster().regionCount()).mapToObj(SkyWatchWorkload::formatStreamSql).collect(Collectors.joining("\n")));
+        client.executeSql(options.queries().stream().map(SkyWatchQuery::sql).collect(Collectors.joining("\n")));
     }
 
     private Placement connectClients(AustralisClient client) throws IOException {
