@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fragment {
     private static final long REVISION_INTERVAL_NANOS = 50 * Timestamps.MILLISECOND;
+    /** After a revision, the next waits this many times as long as it took. That bounds their share of a busy node. */
+    private static final int REVISION_PAUSE_FACTOR = 4;
+
+    private static final long MAX_REVISION_PAUSE_NANOS = 2 * Timestamps.SECOND;
     private static final long BLOCKED_NANOS = Timestamps.SECOND;
 
     /** Receives a fragment's results. */
@@ -60,6 +64,8 @@ public final class Fragment {
     private Lane stableLane;
     private @Nullable Lane tentativeLane;
     private long lastStableAdvanceNanos;
+    private long revisionStartNanos;
+    private long nextRevisionNanos;
     private boolean foregroundScheduled;
     private boolean backgroundScheduled;
     private boolean revisionCheckScheduled;
@@ -170,7 +176,7 @@ public final class Fragment {
         }
         if (findForegroundWork() != null) {
             foregroundScheduled = true;
-            environment.scheduler().execute(() -> {
+            environment.scheduler().executeComputation(() -> {
                 foregroundScheduled = false;
                 runWork(findForegroundWork());
             });
@@ -258,6 +264,11 @@ public final class Fragment {
         if (lane.getOutputFrontier() >= limit) {
             tentativeLane = lane.getOutputFrontier() == liveEdge ? lane : tentativeLane;
             reviser.finishRevision();
+            if (revision.isLive()) {
+                long now = environment.clock().monotonicNanos();
+                nextRevisionNanos =
+                        now + Math.min(REVISION_PAUSE_FACTOR * (now - revisionStartNanos), MAX_REVISION_PAUSE_NANOS);
+            }
         }
         scheduleRevisionCheck();
     }
@@ -271,7 +282,11 @@ public final class Fragment {
         environment.scheduler().schedule(REVISION_INTERVAL_NANOS, () -> {
             revisionCheckScheduled = false;
             if (!closed) {
-                reviser.startRevision(stableLane, union.getStableFrontier(), isStableLaneBlocked());
+                long now = environment.clock().monotonicNanos();
+                if (now >= nextRevisionNanos
+                        && reviser.startRevision(stableLane, union.getStableFrontier(), isStableLaneBlocked())) {
+                    revisionStartNanos = now;
+                }
                 scheduleRevisionCheck();
                 scheduleWork();
             }

@@ -46,11 +46,11 @@ final class Reviser {
     }
 
     /**
-     * Starts the most urgent revision that is due, if any.
+     * Starts the most urgent revision that is due. Returns false if there is none.
      *
      * @param stableInputFrontier changes before it are left to the stable lane unless that lane is blocked
      */
-    void startRevision(Lane stableLane, long stableInputFrontier, boolean isStableLaneBlocked) {
+    boolean startRevision(Lane stableLane, long stableInputFrontier, boolean isStableLaneBlocked) {
         liveChanges
                 .intersect(Timestamps.BEGINNING, stableInputFrontier)
                 .forEach(span -> backlogChanges.add(span.from(), span.to()));
@@ -66,13 +66,17 @@ final class Reviser {
                         Math.clamp(revision.lane().getOutputFrontier(), change.from(), change.to() - 1), change.to());
             }
             start(stableLane, new Span(liveChanges.toList().getFirst().from(), lastLiveChange.to()), true);
-        } else if (lastBacklogChange != null && revision == null && isStableLaneBlocked) {
+            return true;
+        }
+        if (lastBacklogChange != null && revision == null && isStableLaneBlocked) {
             // With an unbounded lookback every revision runs to the live edge, so one covers all changes.
             long from = program.lookback() == Timestamps.END
                     ? backlogChanges.toList().getFirst().from()
                     : lastBacklogChange.from();
             start(stableLane, new Span(from, lastBacklogChange.to()), false);
+            return true;
         }
+        return false;
     }
 
     private void start(Lane stableLane, Span change, boolean isLive) {

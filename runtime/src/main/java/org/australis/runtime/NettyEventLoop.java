@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One thread that drives Netty and runs all protocol code. Netty's handlers only queue events. Each turn polls the
- * sockets, then runs the network events, the due timers and the tasks, and flushes each connection once. A turn with
+ * sockets, then runs the network events, the due timers, the tasks and a slice of computations. A turn with
  * none of these runs a slice of background tasks. Every phase is bounded, so none starves another.
  *
  * <p>The methods of {@link Scheduler} are for the loop's thread only. See journal/event-loop.md.
@@ -27,6 +27,8 @@ final class NettyEventLoop implements Scheduler {
     private static final long SLICE_NANOS = Timestamps.MILLISECOND;
     /** The work on network events after which timers and tasks get their turn. */
     private static final long NETWORK_PHASE_NANOS = 10 * SLICE_NANOS;
+    /** Long enough that the scans of one boundary usually share their frames. */
+    private static final long COMPUTATION_PHASE_NANOS = 10 * SLICE_NANOS;
     /** A saturated loop runs one background slice in this period. */
     private static final long BACKGROUND_PERIOD_NANOS = 20 * SLICE_NANOS;
 
@@ -41,6 +43,7 @@ final class NettyEventLoop implements Scheduler {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final ArrayDeque<Runnable> networkEvents = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> computations = new ArrayDeque<>();
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
     private final OrderedTasks timers = new OrderedTasks();
     private final OrderedTasks backgroundTasks = new OrderedTasks();
@@ -122,6 +125,12 @@ final class NettyEventLoop implements Scheduler {
     }
 
     @Override
+    public void executeComputation(Runnable task) {
+        requireLoopThread();
+        computations.add(task);
+    }
+
+    @Override
     public void executeInBackground(long order, Runnable task) {
         requireLoopThread();
         backgroundTasks.add(order, task);
@@ -184,7 +193,7 @@ final class NettyEventLoop implements Scheduler {
             return;
         }
         long waitNanos = Math.min(timers.getFirstKey() - clock.monotonicNanos(), MAX_WAIT_NANOS);
-        if (waitNanos <= 0 || !tasks.isEmpty() || !backgroundTasks.isEmpty()) {
+        if (waitNanos <= 0 || !tasks.isEmpty() || !computations.isEmpty() || !backgroundTasks.isEmpty()) {
             ioLoop.runNow();
         } else {
             ioLoop.run(waitNanos);
@@ -194,7 +203,10 @@ final class NettyEventLoop implements Scheduler {
     private void runTurn() {
         long pollNanos = clock.monotonicNanos();
         stallDetector.beginTurn(pollNanos);
-        boolean isIdle = networkEvents.isEmpty() && tasks.isEmpty() && timers.getFirstKey() > pollNanos;
+        boolean isIdle = networkEvents.isEmpty()
+                && tasks.isEmpty()
+                && computations.isEmpty()
+                && timers.getFirstKey() > pollNanos;
         runNetworkEvents(pollNanos);
         // A timer runs only after a poll that followed its deadline, so a pause is not mistaken for a silent peer.
         while (timers.getFirstKey() < pollNanos) {
@@ -202,6 +214,11 @@ final class NettyEventLoop implements Scheduler {
         }
         runTasks();
         runFlushes();
+        if (!computations.isEmpty()) {
+            runComputations();
+            runTasks();
+            runFlushes();
+        }
         if (backgroundTasks.isEmpty()) {
             lastBackgroundNanos = pollNanos;
         } else if (isIdle || pollNanos - lastBackgroundNanos >= BACKGROUND_PERIOD_NANOS) {
@@ -234,6 +251,13 @@ final class NettyEventLoop implements Scheduler {
                 runTask(tasks.remove());
             } while (!tasks.isEmpty() && clock.monotonicNanos() < endNanos);
         }
+    }
+
+    private void runComputations() {
+        long endNanos = clock.monotonicNanos() + COMPUTATION_PHASE_NANOS;
+        do {
+            runTask(computations.remove());
+        } while (!computations.isEmpty() && clock.monotonicNanos() < endNanos);
     }
 
     private void runBackgroundSlice() {

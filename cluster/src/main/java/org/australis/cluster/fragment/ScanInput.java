@@ -2,8 +2,10 @@ package org.australis.cluster.fragment;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.australis.cluster.ingest.PartitionView;
@@ -18,7 +20,6 @@ import org.australis.dpc.SUnion;
 import org.australis.engine.Pipeline;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.OriginTimeline;
-import org.jspecify.annotations.Nullable;
 
 /** A set of streams of a local ingest partition, with its SUnion. Scans with an equal {@link Key} share one. */
 final class ScanInput implements FragmentInput, PartitionView.Listener {
@@ -48,8 +49,10 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     private final PartitionView view;
     private final List<StreamChannel> channels;
     private final SUnion union;
-    private @Nullable Span cachedSpan;
-    private List<MissingInput> cachedMissing = List.of();
+    /** Results by span since the last change of the partition. Scans ask for the same spans, and each takes a pass over the streams. */
+    private final Map<Span, Long> absenceChanges = new HashMap<>();
+
+    private final Map<Span, List<MissingInput>> missingBySpan = new HashMap<>();
     private List<MissingInput> stalledOn = List.of();
     private final Runnable resetListener;
 
@@ -124,11 +127,15 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public long findAbsenceChange(long from, long limit) {
-        long end = limit;
-        for (StreamChannel channel : channels) {
-            end = channel.stream().findCoverageChange(from, end);
-        }
-        return end;
+        return absenceChanges.computeIfAbsent(new Span(from, limit), _ -> {
+            long end = limit;
+            for (StreamChannel channel : channels) {
+                end = channel.getStableFrontier() >= end
+                        ? end
+                        : channel.stream().findCoverageChange(from, end);
+            }
+            return end;
+        });
     }
 
     @Override
@@ -143,13 +150,15 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         if (!rows.isEmpty()) {
             pipeline.accept(0, rows);
         }
-        return to <= union.getStableFrontier() ? List.of() : findMissing(new Span(from, to));
+        return to <= union.getStableFrontier()
+                ? List.of()
+                : missingBySpan.computeIfAbsent(new Span(from, to), this::findMissing);
     }
 
     @Override
     public void onReceive(int[] streamIndexes, long from, long to, long originNanos) {
         if (Arrays.stream(streamIndexes).anyMatch(key.streamIndexes()::get)) {
-            cachedSpan = null;
+            clearCaches();
             boolean isLive = originNanos != PartitionView.NO_ORIGIN;
             union.recordChange(new Span(from, to), isLive);
             union.recordBoundary(from, to, isLive ? originNanos : OriginTimeline.NO_ORIGIN);
@@ -158,7 +167,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public void onCommit() {
-        cachedSpan = null;
+        clearCaches();
         union.scheduleRefresh();
     }
 
@@ -167,19 +176,19 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         resetListener.run();
     }
 
+    private void clearCaches() {
+        absenceChanges.clear();
+        missingBySpan.clear();
+    }
+
     private List<MissingInput> findMissing(Span span) {
-        if (!span.equals(cachedSpan)) {
-            List<MissingInput> absent = describeStreams(
-                    MissingInput.Cause.ABSENT,
-                    stream -> stream.getCommittedFrontier() < span.to()
-                            && !stream.isReceived(Math.max(span.from(), stream.getCommittedFrontier()), span.to()));
-            cachedMissing = absent.isEmpty()
-                    ? describeStreams(
-                            MissingInput.Cause.UNCOMMITTED, stream -> stream.getCommittedFrontier() < span.to())
-                    : absent;
-            cachedSpan = span;
-        }
-        return cachedMissing;
+        List<MissingInput> absent = describeStreams(
+                MissingInput.Cause.ABSENT,
+                stream -> stream.getCommittedFrontier() < span.to()
+                        && !stream.isReceived(Math.max(span.from(), stream.getCommittedFrontier()), span.to()));
+        return absent.isEmpty()
+                ? describeStreams(MissingInput.Cause.UNCOMMITTED, stream -> stream.getCommittedFrontier() < span.to())
+                : absent;
     }
 
     private List<MissingInput> describeStreams(

@@ -14,6 +14,14 @@ public interface Scheduler {
     void execute(Runnable task);
 
     /**
+     * Runs computation on live input. Such tasks run in order of submission, in slices between which network events and
+     * other tasks are served, so an overloaded node still commits input and answers heartbeats.
+     */
+    default void executeComputation(Runnable task) {
+        execute(task);
+    }
+
+    /**
      * Runs a task when no other task, timer or network event is ready, lowest {@code order} first and then in order of
      * submission. Background tasks get a small share of a saturated loop, so they are never starved.
      */

@@ -10,6 +10,12 @@ final class JvmArguments {
     /** Named as text, because this module does not depend on the server. */
     private static final String NODE_MAIN_CLASS = "org.australis.server.NodeMain";
 
+    /**
+     * The optimizing compiler takes over 20 CPU-seconds per node, during which the node runs slow profiled code. Where
+     * nodes share fewer cores than this, they use the quick compiler only. See journal/cold-start-and-overload.md.
+     */
+    private static final int MIN_CORES_PER_OPTIMIZING_JVM = 2;
+
     private static final List<String> COMMON_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-XX:+UseCompactObjectHeaders",
@@ -32,6 +38,12 @@ final class JvmArguments {
         arguments.add("-Xlog:async");
         arguments.add("-Xlog:gc:file=" + formatGcLogName(nodeName) + ":timemillis:filecount=2,filesize=8m");
         arguments.add("-XX:+PerfDisableSharedMem");
+        // Loading the query classes would otherwise cause a full collection.
+        arguments.add("-XX:MetaspaceSize=128m");
+        if (options.regionCount() * options.nodesPerRegion() * MIN_CORES_PER_OPTIMIZING_JVM
+                > Runtime.getRuntime().availableProcessors()) {
+            arguments.add("-XX:TieredStopAtLevel=1");
+        }
         arguments.addAll(options.jvmOptions());
         arguments.addAll(List.of(NODE_MAIN_CLASS, "--cluster", clusterDirectory.toString(), "--name", nodeName));
         return arguments;

@@ -61,14 +61,22 @@ public final class MissingInputs {
     static List<MissingInput> read(WireReader reader) {
         return List.copyOf(reader.readList(source -> new MissingInput(
                 source.readEnum(CAUSES),
-                source.readString(),
-                source.readString(),
-                source.readList(WireReader::readString),
+                readName(source),
+                readName(source),
+                source.readList(MissingInputs::readName),
                 source.readString(),
                 source.readLong())));
     }
 
+    /** The same few names recur in every tentative segment of an outage. */
+    private static String readName(WireReader reader) {
+        return reader.readString().intern();
+    }
+
     private static MissingInput combine(MissingInput first, MissingInput second) {
+        if (first.sites().equals(second.sites())) {
+            return first.since() <= second.since() ? first : second;
+        }
         TreeSet<String> sites = new TreeSet<>(SITE_ORDER);
         sites.addAll(first.sites());
         sites.addAll(second.sites());

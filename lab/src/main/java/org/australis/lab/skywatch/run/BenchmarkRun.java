@@ -1,6 +1,5 @@
 package org.australis.lab.skywatch.run;
 
-import java.util.stream.IntStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
@@ -42,7 +41,6 @@ public final class BenchmarkRun {
     private static final Duration FINAL_LOAD_DURATION = Duration.ofSeconds(4);
 
     private static final double LOSS_PROBABILITY = 0.01;
-    
 
     private final LocalCluster cluster;
     private final RunOptions options;
@@ -80,7 +78,9 @@ public final class BenchmarkRun {
         client.executeSql(SkyWatchWorkload.formatSchemaSql(options.retention()));
         client.loadReferenceTable(
                 SkyWatchWorkload.KNOWN_SOURCES_TABLE, options.createTraffic(0).getKnownSources());
-        client.executeSql(IntStream.range(0, options.cluster().regionCount()).mapToObj(SkyWatchWorkload::formatStreamSql).collect(Collectors.joining("\n")));
+        client.executeSql(IntStream.range(0, options.cluster().regionCount())
+                .mapToObj(SkyWatchWorkload::formatStreamSql)
+                .collect(Collectors.joining("\n")));
         client.executeSql(options.queries().stream().map(SkyWatchQuery::sql).collect(Collectors.joining("\n")));
     }
 
