@@ -1,6 +1,8 @@
 package org.australis.simulation;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,8 @@ public final class Simulation {
     private final List<QuerySpec> queries = new ArrayList<>();
     private final List<SubscriberHistory> subscribers = new ArrayList<>();
     private final Map<String, Endpoint> subscriberEndpoints = new LinkedHashMap<>();
+    private final Deque<SiteCreator> pendingSites = new ArrayDeque<>();
+    private final List<SiteCreator> addedSites = new ArrayList<>();
     private boolean closing;
 
     /** Starts a cluster with the default network. */
@@ -54,15 +58,23 @@ public final class Simulation {
         this(new SimulatedWorld(seed), topology, queries);
     }
 
-    /** Starts a cluster, subscribes to each query in the first and the last region, and starts the load. */
     public Simulation(SimulatedWorld world, Topology topology, List<QuerySpec> queries) {
+        this(world, topology, queries, topology.getSiteCount());
+    }
+
+    /**
+     * Starts a cluster, subscribes to each query in the first and the last region, and starts the load.
+     *
+     * @param initialSiteCount how many sites send from the beginning; {@link #addRemainingSites} adds the others
+     */
+    public Simulation(SimulatedWorld world, Topology topology, List<QuerySpec> queries, int initialSiteCount) {
         this.world = world;
         this.topology = topology;
         cluster = new SimulatedCluster(world, topology.createConfig());
         sampler = new ClusterSampler(world, cluster.getConfig());
         cluster.executeSql(InputData.SCHEMA_SQL);
         cluster.await(cluster.getAdmin().loadReferenceTable(InputData.LABELS, InputData.createLabels()));
-        createSources();
+        createSources(initialSiteCount);
         for (String region : List.of(
                 topology.listRegions().getFirst(), topology.listRegions().getLast())) {
             subscriberEndpoints.computeIfAbsent(region, key -> cluster.createClient("subscriber-" + key, key));
@@ -109,6 +121,13 @@ public final class Simulation {
         subscriberEndpoints.values().forEach(endpoint -> subscribers.add(subscribe(endpoint, query)));
     }
 
+    /** Begins to create the streams of the sites that are not sending yet. It goes on in the background. */
+    public void addRemainingSites() {
+        pendingSites.forEach(SiteCreator::createStreams);
+        addedSites.addAll(pendingSites);
+        pendingSites.clear();
+    }
+
     public void runFor(long durationNanos) {
         world.runFor(durationNanos);
     }
@@ -139,6 +158,8 @@ public final class Simulation {
 
     private History finish() {
         healAll();
+        addRemainingSites();
+        world.runUntil(() -> sources.stream().allMatch(SourceHistory::isStarted), COMPLETION_TIMEOUT_NANOS);
         world.runFor(Correction.BOUND_NANOS + Timestamps.SECOND);
         closing = true;
         runUntilComplete(subscribers);
@@ -164,22 +185,17 @@ public final class Simulation {
                         || sources.stream().anyMatch(source -> source.getOutstandingCount() > 0)));
     }
 
-    private void createSources() {
-        StringBuilder sql = new StringBuilder();
-        for (int site = 0; site < topology.getSiteCount(); site++) {
-            for (String table : InputData.listTables(site)) {
-                String siteOption = table.equals(InputData.EVENTS) ? ", site = '" + site + "'" : "";
-                for (String stream : InputData.listStreams(table, site)) {
-                    sql.append("CREATE STREAM '%s' INTO %s WITH (region = '%s'%s);\n"
-                            .formatted(stream, table, topology.getRegionOfSite(site), siteOption));
-                }
-            }
-        }
-        cluster.executeSql(sql.toString());
+    private void createSources(int initialSiteCount) {
         InputData input = new InputData(world.getSeed());
         for (int site = 0; site < topology.getSiteCount(); site++) {
             Endpoint endpoint = cluster.createClient(Topology.getSourceName(site), topology.getRegionOfSite(site));
-            sources.add(new SourceHistory(endpoint, site, input, reference));
+            SourceHistory source = new SourceHistory(endpoint, site, input, reference);
+            sources.add(source);
+            pendingSites.add(new SiteCreator(world, endpoint, site, source));
+            if (site < initialSiteCount) {
+                pendingSites.remove().createStreams();
+                world.runUntil(source::isStarted, COMPLETION_TIMEOUT_NANOS);
+            }
         }
     }
 
@@ -192,7 +208,8 @@ public final class Simulation {
     private void scheduleTick() {
         world.schedule(InputData.TICK_NANOS - world.getTime() % InputData.TICK_NANOS, () -> {
             int tick = InputData.getTick(getEventTime());
-            samples.put(tick, sampler.takeSample(tick, cluster.getCatalog()));
+            boolean addingSite = !addedSites.stream().allMatch(SiteCreator::isFinished);
+            samples.put(tick, sampler.takeSample(tick, cluster.getCatalog(), addingSite));
             sources.forEach(source -> source.sendTick(tick - 1, closing));
             if (!closing) {
                 scheduleTick();

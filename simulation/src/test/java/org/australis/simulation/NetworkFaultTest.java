@@ -170,6 +170,20 @@ class NetworkFaultTest {
     }
 
     @Test
+    void firstStreamOfARegionIsCreatedWhileOneReplicaIsCutOff() {
+        QuerySpec query = QuerySpec.of(QueryTemplate.HOP, "regions = 'r1,r2'");
+        Simulation simulation = new Simulation(new SimulatedWorld(14), new Topology(3, 3, 1), List.of(query), 2);
+        simulation
+                .getNetwork()
+                .isolate(simulation.getCluster().listReplicas(query.name(), -1).getLast());
+        simulation.addRemainingSites();
+        simulation.runFor(20 * SECOND);
+        long healTime = simulation.getEventTime();
+        assertThat(simulation.verify().isSending(2, InputData.getTick(healTime)))
+                .isTrue();
+    }
+
+    @Test
     void linkFlapsEverySecond() {
         Simulation simulation = Scenarios.startMixedLoad(10);
         for (int round = 0; round < 15; round++) {

@@ -40,7 +40,8 @@ public final class ClusterSampler {
         nodeNames = config.nodes().stream().map(ClusterConfig.Node::name).toList();
     }
 
-    public ClusterSample takeSample(int tick, CatalogSnapshot catalog) {
+    /** {@code addingSite} says that streams may exist whose source is not sending yet, which counts as a fault. */
+    public ClusterSample takeSample(int tick, CatalogSnapshot catalog, boolean addingSite) {
         List<SimulatedProcess> processes = world.listProcesses();
         Set<List<String>> blockedLinks = listBlockedLinks(tick, processes);
         Set<String> activeProcesses = new HashSet<>();
@@ -53,7 +54,7 @@ public final class ClusterSampler {
                 lastInactiveTicks.put(process.getName(), tick);
             }
         }
-        boolean faultFree = blockedLinks.isEmpty() && !lastInactiveTicks.containsValue(tick);
+        boolean faultFree = !addingSite && blockedLinks.isEmpty() && !lastInactiveTicks.containsValue(tick);
         if (observeAssignments(catalog) || !faultFree) {
             lastDisturbanceTick = tick;
         } else if (tick - lastDisturbanceTick >= RECOVERY_TICKS) {

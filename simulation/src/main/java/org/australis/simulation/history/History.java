@@ -23,6 +23,11 @@ public record History(
         List<SubscriberHistory> replays,
         SubscriberHistory audit,
         Reference reference) {
+    /** Returns whether a site had begun to send by a tick. */
+    public boolean isSending(int site, int tick) {
+        return sources.get(site).getFirstTick() <= tick;
+    }
+
     /** Returns the result of a query over all input. */
     public List<Row> computeExpectedRows(QuerySpec query) {
         return reference.computeResult(query.template(), (site, tick) -> true);

@@ -15,6 +15,7 @@ import org.australis.simulation.workload.Reference;
 
 /** The source of one site. It sends one segment per table and tick, and records the outcomes. */
 public final class SourceHistory {
+    private final Endpoint endpoint;
     private final int site;
     private final InputData input;
     private final Reference reference;
@@ -22,18 +23,39 @@ public final class SourceHistory {
     private final BitSet acknowledgedEventTicks = new BitSet();
     private final List<String> refusals = new ArrayList<>();
     private long boundary = Timestamps.BEGINNING;
+    private long start = Timestamps.END;
+    private int firstTick = Integer.MAX_VALUE;
     private int outstandingCount;
 
     /** Creates a source that adds all that it sends to {@code reference}. */
     public SourceHistory(Endpoint endpoint, int site, InputData input, Reference reference) {
+        this.endpoint = endpoint;
         this.site = site;
         this.input = input;
         this.reference = reference;
+    }
+
+    /** Makes the source send the ticks that begin at or after the start of its streams. */
+    public void start(long streamStart) {
+        start = streamStart;
         InputData.listTables(site).forEach(table -> senders.put(table, new SourceSender(endpoint, table)));
+    }
+
+    public boolean isStarted() {
+        return start != Timestamps.END;
+    }
+
+    /** Returns the first tick sent, or {@code Integer.MAX_VALUE}. */
+    public int getFirstTick() {
+        return firstTick;
     }
 
     /** Sends a tick. The last one also closes the streams. */
     public void sendTick(int tick, boolean last) {
+        if (InputData.getTickStart(tick) < start) {
+            return;
+        }
+        firstTick = Math.min(firstTick, tick);
         long from = boundary;
         long to = last ? Timestamps.END : InputData.getTickStart(tick + 1);
         boundary = to;

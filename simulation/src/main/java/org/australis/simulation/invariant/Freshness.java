@@ -81,7 +81,7 @@ final class Freshness implements Invariant {
         for (int site = 0; site < history.topology().getSiteCount(); site++) {
             BitSet ticks = new BitSet();
             for (int tick = firstTick; tick <= lastTick && template.readsSite(site); tick++) {
-                ticks.set(tick, !reachability.isReachable(site, tick));
+                ticks.set(tick, history.isSending(site, tick) && !reachability.isReachable(site, tick));
             }
             unreachableTicks.add(ticks);
         }
@@ -93,7 +93,7 @@ final class Freshness implements Invariant {
             int resultTick = Math.min(InputData.getTick(row.time()), lastTick);
             int lookbackTick = InputData.getTick(Math.max(
                     InputData.getTickStart(firstTick), Timestamps.subtract(row.time(), template.getLookbackNanos())));
-            boolean boundaryArrives = hasBoundary(template, unreachableTicks, resultTick);
+            boolean boundaryArrives = hasBoundary(history, template, unreachableTicks, resultTick);
             if (row.time() >= subscriber.getStartTime()
                     && boundaryArrives
                     && ((template.getShape() != QueryTemplate.Shape.GENERAL && rowsOverAllInput.contains(row))
@@ -105,10 +105,12 @@ final class Freshness implements Invariant {
     }
 
     /** Returns whether any site that the query reads was reachable at {@code resultTick}, so that time advances. */
-    private static boolean hasBoundary(QueryTemplate template, List<BitSet> unreachableTicks, int resultTick) {
+    private static boolean hasBoundary(
+            History history, QueryTemplate template, List<BitSet> unreachableTicks, int resultTick) {
         return IntStream.range(0, unreachableTicks.size())
-                .anyMatch(site ->
-                        template.readsSite(site) && !unreachableTicks.get(site).get(resultTick));
+                .anyMatch(site -> template.readsSite(site)
+                        && history.isSending(site, resultTick)
+                        && !unreachableTicks.get(site).get(resultTick));
     }
 
     private static boolean isOtherInputCutOff(

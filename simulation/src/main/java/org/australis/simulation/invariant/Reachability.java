@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
@@ -47,6 +46,12 @@ final class Reachability {
             }
         }
         return true;
+    }
+
+    /** Returns whether a site that the query reads is sending and reachable in the sample of {@code tick}. */
+    boolean isAnyReachable(int tick) {
+        return reachableSitesByTick.getOrDefault(tick, new BitSet()).stream()
+                .anyMatch(site -> subscriber.getQuery().template().readsSite(site) && history.isSending(site, tick));
     }
 
     /** Returns whether no sequence of hops can carry {@code tick} to the subscriber before {@code resultTick} is due. */
@@ -140,13 +145,13 @@ final class Reachability {
                     String source = Topology.getSourceName(site);
                     String partitionName =
                             new PartitionId(table, history.topology().getRegionOfSite(site)).toString();
-                    PartitionEntry partition =
-                            Objects.requireNonNull(sample.catalog().find(PartitionEntry.KIND, partitionName));
+                    PartitionEntry partition = sample.catalog().find(PartitionEntry.KIND, partitionName);
                     sites.set(
                             site,
-                            partition.members().stream()
-                                    .anyMatch(member -> sample.isLinked(source, member)
-                                            && isUsable(consumer, partitionName, member)));
+                            partition != null
+                                    && partition.members().stream()
+                                            .anyMatch(member -> sample.isLinked(source, member)
+                                                    && isUsable(consumer, partitionName, member)));
                 }
             }
             return sites;

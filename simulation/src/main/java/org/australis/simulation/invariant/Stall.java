@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.engine.plan.QueryPlan;
@@ -51,6 +52,7 @@ final class Stall implements Invariant {
     private static Optional<String> findUnreportedStall(History history, SubscriberHistory subscriber) {
         ReceiptCursor cursor = new ReceiptCursor(subscriber);
         Map<String, Set<String>> formerReplicas = new HashMap<>();
+        Reachability reachability = new Reachability(history, subscriber);
         long lastAnyTime = subscriber.getStartTime();
         Map<String, Long> missingSinceTimes = new HashMap<>();
         // A fault begins up to one tick after the last sample without it.
@@ -63,13 +65,25 @@ final class Stall implements Invariant {
             if (query == null || now < subscriber.getStartTime()) {
                 continue;
             }
-            Supply supply = new SupplySearch(history.topology(), entry.getValue(), subscriber, query, formerReplicas)
+            Supply supply = new SupplySearch(
+                            history, entry.getKey(), entry.getValue(), subscriber, query, formerReplicas)
                     .findStageSupply(query.stages().size() - 1);
             lastAnyTime = supply.any() ? now : lastAnyTime;
             // Input is reported as missing by output that is computed without it, which takes other input.
-            missingSinceTimes.keySet().retainAll(supply.any() ? supply.missing() : Set.of());
+            missingSinceTimes
+                    .keySet()
+                    .retainAll(reachability.isAnyReachable(entry.getKey()) ? supply.missing() : Set.of());
             supply.missing().forEach(name -> missingSinceTimes.putIfAbsent(name, now - InputData.TICK_NANOS));
-            long lastAllTime = missingSinceTimes.values().stream().reduce(now, Math::min);
+            // What a source sent before it was cut off may still arrive from the nodes that hold it.
+            int dueTick = InputData.getTick(now - boundNanos);
+            Set<String> arrivingSources = IntStream.range(0, history.sources().size())
+                    .filter(site -> !reachability.isCutOff(site, dueTick, dueTick))
+                    .mapToObj(Topology::getSourceName)
+                    .collect(Collectors.toSet());
+            long lastAllTime = missingSinceTimes.entrySet().stream()
+                    .filter(missing -> !arrivingSources.contains(missing.getKey()))
+                    .map(Map.Entry::getValue)
+                    .reduce(now, Math::min);
             cursor.advanceTo(now);
             QueryEvent.Status status = cursor.getStatus();
             // Input that a paused node had buffered may end a stall that has been reported.
@@ -133,7 +147,8 @@ final class Stall implements Invariant {
 
     /** Overestimates the supply. An evicted replica may go on serving, so every former replica counts. */
     private record SupplySearch(
-            Topology topology,
+            History history,
+            int tick,
             ClusterSample sample,
             SubscriberHistory subscriber,
             QueryEntry query,
@@ -163,8 +178,9 @@ final class Stall implements Invariant {
 
         private Supply findScanSupply(String table) {
             Supply supply = Supply.NO_INPUTS;
-            for (int site = 0; site < topology.getSiteCount(); site++) {
-                if (InputData.listTables(site).contains(table)
+            for (int site = 0; site < history.sources().size(); site++) {
+                if (history.isSending(site, tick)
+                        && InputData.listTables(site).contains(table)
                         && subscriber.getQuery().template().readsSite(site)) {
                     String source = Topology.getSourceName(site);
                     supply = supply.combine(

@@ -52,7 +52,15 @@ public final class RandomSimulation {
             List<QuerySpec> queries = IntStream.range(0, random.nextInt(1, 5))
                     .mapToObj(this::drawQuery)
                     .toList();
-            Simulation simulation = new Simulation(world, topology, queries);
+            int lateSiteCount = random.nextInt(3) == 0 ? random.nextInt(1, Math.min(4, topology.getSiteCount())) : 0;
+            Simulation simulation = new Simulation(world, topology, queries, topology.getSiteCount() - lateSiteCount);
+            if (lateSiteCount > 0) {
+                world.schedule(random.nextInt(15_000) * MILLISECOND, () -> {
+                    script.add(String.format(
+                            Locale.ROOT, "%.3f: the last %d sites are added", world.getTime() / 1e9, lateSiteCount));
+                    simulation.addRemainingSites();
+                });
+            }
             script.add(describePlacement(simulation.getCluster().getCatalog()));
             FaultInjector injector = new FaultInjector(world, topology, random);
             for (int episode = random.nextInt(1, 4); episode > 0 && !faultKinds.isEmpty(); episode--) {

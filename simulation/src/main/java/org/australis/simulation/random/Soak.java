@@ -3,6 +3,7 @@ package org.australis.simulation.random;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +23,11 @@ public final class Soak {
                 ? List.of(FaultKind.values())
                 : Arrays.stream(arguments).skip(2).map(FaultKind::valueOf).toList();
         AtomicInteger failureCount = new AtomicInteger();
+        AtomicLong traceHash = new AtomicLong();
         LongStream.range(firstSeed, firstSeed + seedCount).parallel().forEach(seed -> {
+            RandomSimulation simulation = new RandomSimulation(seed, faultKinds);
             try {
-                new RandomSimulation(seed, faultKinds).run();
+                simulation.run();
             } catch (AssertionError failure) {
                 failureCount.incrementAndGet();
                 System.out.println("FAILED " + failure.getMessage());
@@ -32,8 +35,10 @@ public final class Soak {
                     LoggerFactory.getLogger(Soak.class).error("The failure of seed {}", seed, failure);
                 }
             }
+            traceHash.addAndGet(simulation.getWorld().getNetwork().getTraceHash());
         });
-        System.out.println(failureCount + " of " + seedCount + " seeds failed");
+        System.out.println(
+                failureCount + " of " + seedCount + " seeds failed; trace hash " + Long.toHexString(traceHash.get()));
         System.exit(failureCount.get() == 0 ? 0 : 1);
     }
 }

@@ -1,0 +1,32 @@
+package org.australis.simulation.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.australis.core.time.Timestamps;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RandomSimulationTest {
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, 40);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void invariantsHoldUnderRandomFaults(long seed) {
+        assertThat(new RandomSimulation(seed).run().audit().getStableFrontier()).isEqualTo(Timestamps.END);
+    }
+
+    @Test
+    void sameSeedGivesTheSameTrace() {
+        assertThat(computeTraceHash(2)).isEqualTo(computeTraceHash(2)).isNotEqualTo(computeTraceHash(3));
+    }
+
+    private static long computeTraceHash(long seed) {
+        RandomSimulation simulation = new RandomSimulation(seed);
+        simulation.run();
+        return simulation.getWorld().getNetwork().getTraceHash();
+    }
+}
