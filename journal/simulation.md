@@ -41,7 +41,8 @@ rest were faults of timeliness.
 | A full disk on an ingest primary hid its region | The member deferred every segment but looked healthy | Fixed in the ingest code |
 
 Without full disks, 21 of 150 seeds failed at first, 3 of 300 after the first three changes, and 8 of 1,000 before the
-sixth. Those counts include the faults of the checks below, which were corrected along the way.
+sixth. Those counts include the faults of the checks below, which were corrected along the way. With all
+changes and all fault kinds, 2 of 500 new seeds failed; `docs/simulation.md` describes both.
 
 ## Faults of the checks themselves
 
