@@ -214,7 +214,9 @@ public final class Fragment {
     }
 
     private boolean isStableLaneBlocked() {
-        return !canStepStableLane() && environment.clock().monotonicNanos() - lastStableAdvanceNanos > BLOCKED_NANOS;
+        return !canStepStableLane()
+                && !union.isReceivingBacklog()
+                && environment.clock().monotonicNanos() - lastStableAdvanceNanos > BLOCKED_NANOS;
     }
 
     private long findLiveStart() {
@@ -244,10 +246,8 @@ public final class Fragment {
 
     private void stepLane(Lane lane, long limit, long stableFrontier) {
         long from = lane.getOutputFrontier();
-        Bucket bucket = lane.step(union.getInput(), Math.min(limit, timeline.findSpanEnd(from)), stableFrontier);
-        if (bucket != null) {
-            output.emit(bucket, timeline.findOrigin(from), false);
-        }
+        lane.step(union.getInput(), Math.min(limit, timeline.findSpanEnd(from)), stableFrontier)
+                .ifPresent(bucket -> output.emit(bucket, timeline.findOrigin(from), false));
     }
 
     private void stepRevision() {
@@ -256,10 +256,8 @@ public final class Fragment {
         long liveEdge = Objects.requireNonNull(tentativeLane).getOutputFrontier();
         long limit = Math.min(revision.end(), liveEdge);
         if (lane.getOutputFrontier() < limit) {
-            Bucket bucket = lane.step(union.getInput(), limit, Timestamps.BEGINNING);
-            if (bucket != null) {
-                output.emit(bucket, OriginTimeline.NO_ORIGIN, true);
-            }
+            lane.step(union.getInput(), limit, Timestamps.BEGINNING)
+                    .ifPresent(bucket -> output.emit(bucket, OriginTimeline.NO_ORIGIN, true));
         }
         if (lane.getOutputFrontier() >= limit) {
             tentativeLane = lane.getOutputFrontier() == liveEdge ? lane : tentativeLane;

@@ -1,8 +1,9 @@
 package org.australis.dpc;
 
 import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
-import org.australis.engine.Pipeline;
 import org.australis.protocol.feed.MissingInput;
 
 /** The stored input of a fragment: the streams of a scan, or the upstream feeds of a stage. */
@@ -13,6 +14,11 @@ public interface FragmentInput {
 
         /** Returns the largest boundary received, stable or not. */
         long getLiveFrontier();
+
+        /** Returns whether stable input beyond the stable frontier exists and is on its way. */
+        default boolean isReceivingBacklog() {
+            return false;
+        }
     }
 
     List<? extends Channel> getChannels();
@@ -33,6 +39,6 @@ public interface FragmentInput {
         return limit;
     }
 
-    /** Passes the best known rows of {@code [from, to)} to the pipeline, and returns what keeps them from being stable. */
-    List<MissingInput> read(long from, long to, Pipeline pipeline);
+    /** Passes the best known rows of {@code [from, to)} and their ports to {@code sink}, and returns what keeps them from being stable. */
+    List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink);
 }

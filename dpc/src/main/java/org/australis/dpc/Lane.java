@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.Pipeline;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
-import org.jspecify.annotations.Nullable;
 
 /** One instance of a fragment's operators with a cursor. Output before {@code outputFrom} only warms up its state. */
 public final class Lane {
     private static final int STEP_ROW_COUNT = 8192;
+
+    private record PortBatch(int port, Batch rows) {}
 
     private final FragmentProgram program;
     private final Pipeline pipeline;
@@ -71,23 +74,35 @@ public final class Lane {
      * Processes a bounded amount of input before {@code limit}, which is beyond the output frontier.
      *
      * @param stableFrontier the time up to which this lane's output is stable
-     * @return the output, or null during warm-up
+     * @return the output, which is absent during warm-up
      */
-    public @Nullable Bucket step(FragmentInput input, long limit, long stableFrontier) {
+    Optional<Bucket> step(FragmentInput input, long limit, long stableFrontier) {
+        return prepareStep(input, limit, stableFrontier, STEP_ROW_COUNT).get();
+    }
+
+    /**
+     * Reads the input of a {@link #step} and returns its computation, which may run on another thread. The lane must not
+     * be used until that has finished.
+     */
+    public Supplier<Optional<Bucket>> prepareStep(
+            FragmentInput input, long limit, long stableFrontier, int maxRowCount) {
         long from = cursor;
         long stepLimit = from < outputFrom ? outputFrom : limit;
-        long to = input.findStepEnd(
-                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, STEP_ROW_COUNT);
-        if (to > stableFrontier) {
-            to = input.findAbsenceChange(from, findAbsenceExpiry(from, to));
-        }
-        interrupted = true;
-        List<MissingInput> missing = input.read(from, to, pipeline);
-        Batch rows = pipeline.advance(to);
-        cursor = to;
-        interrupted = false;
+        long rowLimit = input.findStepEnd(
+                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, maxRowCount);
+        long to =
+                rowLimit > stableFrontier ? input.findAbsenceChange(from, findAbsenceExpiry(from, rowLimit)) : rowLimit;
+        List<PortBatch> batches = new ArrayList<>();
+        List<MissingInput> missing = input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
         List<MissingInput> outputMissing = to <= stableFrontier ? List.of() : trackMissing(missing, from, to);
-        return from < outputFrom ? null : new Bucket(from, to, rows, outputMissing);
+        interrupted = true;
+        return () -> {
+            batches.forEach(batch -> pipeline.accept(batch.port(), batch.rows()));
+            Batch rows = pipeline.advance(to);
+            cursor = to;
+            interrupted = false;
+            return from < outputFrom ? Optional.empty() : Optional.of(new Bucket(from, to, rows, outputMissing));
+        };
     }
 
     /** Returns the first time in {@code (from, limit]} at which input that is no longer absent stops affecting output. */

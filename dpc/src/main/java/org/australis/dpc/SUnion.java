@@ -87,6 +87,14 @@ public final class SUnion {
         return tentativeFrontier;
     }
 
+    /** Returns whether every channel that holds the stable frontier back is about to advance it. */
+    boolean isReceivingBacklog() {
+        return input.getStableLimit() > stableFrontier
+                && input.getChannels().stream()
+                        .allMatch(channel ->
+                                channel.getStableFrontier() > stableFrontier || channel.isReceivingBacklog());
+    }
+
     FragmentInput getInput() {
         return input;
     }

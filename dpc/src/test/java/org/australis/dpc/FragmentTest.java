@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.io.Environment;
 import org.australis.core.schema.DataType;
@@ -13,7 +15,6 @@ import org.australis.core.schema.Schema;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
-import org.australis.engine.Pipeline;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
@@ -79,7 +80,7 @@ class FragmentTest {
         }
 
         @Override
-        public List<MissingInput> read(long from, long to, Pipeline pipeline) {
+        public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
             List<MissingInput> missing = new ArrayList<>();
             BatchBuilder rows = new BatchBuilder(SCHEMA, 1);
             for (TestChannel channel : channels) {
@@ -93,7 +94,7 @@ class FragmentTest {
                     missing.add(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of(channel.name), "", 0));
                 }
             }
-            pipeline.accept(0, rows.build());
+            sink.accept(rows.build(), 0);
             return missing;
         }
     }

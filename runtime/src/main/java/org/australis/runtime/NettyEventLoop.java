@@ -33,7 +33,8 @@ final class NettyEventLoop implements Scheduler {
     private static final long BACKGROUND_PERIOD_NANOS = 20 * SLICE_NANOS;
 
     private static final long MAX_WAIT_NANOS = 60 * Timestamps.SECOND;
-    private static final int OFFLOAD_THREAD_COUNT = 2;
+    private static final int OFFLOAD_THREAD_COUNT =
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
 
     private final Clock clock;
     private final Thread thread;

@@ -1,6 +1,5 @@
 package org.australis.cluster.fragment;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +10,7 @@ import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
-import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
-import org.australis.dpc.Bucket;
 import org.australis.dpc.FragmentProgram;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
@@ -21,7 +18,6 @@ import org.australis.engine.PipelineOptions;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.Segment;
 
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 final class DeployedQuery {
@@ -108,21 +104,22 @@ final class DeployedQuery {
     }
 
     FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
-        PipelineFactory factory = factories.computeIfAbsent(
-                step,
-                _ -> PipelineCompiler.compile(
-                        getStep(step).root(),
-                        new PipelineOptions(entry.start(), loadReferenceTables(), MEMORY_QUOTA_BYTES)));
-        return new FragmentProgram(factory, entry.start(), getStep(step).lookback(), identity);
+        return new FragmentProgram(
+                factories.computeIfAbsent(step, this::createFactory),
+                entry.start(),
+                getStep(step).lookback(),
+                identity);
     }
 
-    /** Encodes a step's output as one segment for each partition of the consuming stage. */
-    List<Segment> partitionOutput(QueryPlan.StageInput step, int outputCount, Bucket bucket) {
-        List<Segment> segments = new ArrayList<>(outputCount);
-        for (Batch rows : RowHash.partition(bucket.rows(), getStep(step).outputKeys(), outputCount)) {
-            segments.add(Segment.create(bucket.from(), bucket.to(), rows, bucket.missing()));
-        }
-        return segments;
+    /** Returns a program that shares no mutable state with any other, for use on another thread. */
+    FragmentProgram compileUnshared(QueryPlan.StageInput step, MissingInput identity) {
+        return new FragmentProgram(
+                createFactory(step), entry.start(), getStep(step).lookback(), identity);
+    }
+
+    private PipelineFactory createFactory(QueryPlan.StageInput step) {
+        return PipelineCompiler.compile(
+                getStep(step).root(), new PipelineOptions(entry.start(), loadReferenceTables(), MEMORY_QUOTA_BYTES));
     }
 
     private Map<String, Batch> loadReferenceTables() {

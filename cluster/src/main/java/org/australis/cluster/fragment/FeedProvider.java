@@ -1,11 +1,18 @@
 package org.australis.cluster.fragment;
 
-import org.australis.protocol.exchange.BacklogSender;
+import org.australis.core.time.Span;
 import org.australis.protocol.exchange.LiveBroadcaster;
+import org.australis.protocol.session.Session;
 
 /** A running scan or stage replica, as its consumers' sessions see it. Output i goes to consumer partition i. */
 interface FeedProvider {
+    /** The answer to one fetch. */
+    interface Transfer {
+        /** Starts or continues sending while the session has credit. */
+        void onWritable();
+    }
+
     LiveBroadcaster getBroadcaster(int output);
 
-    BacklogSender.Cursor openCursor(int output, long from, long to);
+    Transfer createTransfer(Session session, int output, Span span);
 }

@@ -1,8 +1,7 @@
 package org.australis.cluster.fragment;
 
-import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
-import org.australis.protocol.exchange.BacklogSender;
 import org.australis.protocol.exchange.LiveBroadcaster;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedRequest;
@@ -13,13 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Serves one consumer session. If the feed is not here, the session is closed and the consumer tries again. */
 final class FeedSessionHandler implements SessionHandler {
     private final FragmentHost host;
-    private final BacklogSender backlogSender;
+    private FeedProvider.@Nullable Transfer transfer;
     private @Nullable FeedId subscribedFeed;
     private @Nullable LiveBroadcaster broadcaster;
 
-    FeedSessionHandler(FragmentHost host, Scheduler scheduler, Session session) {
+    FeedSessionHandler(FragmentHost host) {
         this.host = host;
-        backlogSender = new BacklogSender(scheduler, session);
     }
 
     @Override
@@ -42,8 +40,9 @@ final class FeedSessionHandler implements SessionHandler {
                     session.close();
                     return;
                 }
-                backlogSender.start(
-                        provider.openCursor(request.feed().consumerPartition(), request.from(), request.to()));
+                transfer = provider.createTransfer(
+                        session, request.feed().consumerPartition(), new Span(request.from(), request.to()));
+                transfer.onWritable();
             }
             case FeedRequest.Checkpoint request -> {
                 if (subscribedFeed != null) {
@@ -58,7 +57,9 @@ final class FeedSessionHandler implements SessionHandler {
         if (broadcaster != null) {
             broadcaster.onWritable(session);
         }
-        backlogSender.onWritable();
+        if (transfer != null) {
+            transfer.onWritable();
+        }
     }
 
     @Override

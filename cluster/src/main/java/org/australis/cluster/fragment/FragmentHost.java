@@ -52,8 +52,8 @@ public final class FragmentHost {
 
     public void start() {
         Scheduler scheduler = endpoint.scheduler();
-        endpoint.messenger().listen(Service.FEED, session -> new FeedSessionHandler(this, scheduler, session));
-        endpoint.messenger().listen(Service.REPLICA_RECOVERY, session -> new ReplicaUpload(this, scheduler, session));
+        endpoint.messenger().listen(Service.FEED, _ -> new FeedSessionHandler(this));
+        endpoint.messenger().listen(Service.REPLICA_RECOVERY, _ -> new ReplicaUpload(this, scheduler));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
         scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);

@@ -1,10 +1,10 @@
 package org.australis.cluster.fragment;
 
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.dpc.FragmentInput;
-import org.australis.engine.Pipeline;
 import org.australis.protocol.exchange.FeedReceiver;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.MissingInput;
@@ -59,12 +59,17 @@ final class InputChannel implements FragmentInput.Channel {
         return feed.getLiveFrontier();
     }
 
-    /** Passes the rows of a span to the pipeline, and adds what they lack to {@code missing}. */
-    void read(long from, long to, Pipeline pipeline, List<MissingInput> missing) {
+    @Override
+    public boolean isReceivingBacklog() {
+        return receiver.isFetchingStable();
+    }
+
+    /** Passes the rows of a span to {@code sink}, and adds what they lack to {@code missing}. */
+    void read(long from, long to, ObjIntConsumer<Batch> sink, List<MissingInput> missing) {
         for (Segment segment : feed.read(from, to)) {
             Batch rows = segment.decodeRows();
             if (!rows.isEmpty()) {
-                pipeline.accept(port, rows);
+                sink.accept(rows, port);
             }
             missing.addAll(segment.missing());
         }

@@ -6,15 +6,17 @@ import org.australis.core.wire.WireReader;
 import org.australis.protocol.exchange.BacklogSender;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
+import org.jspecify.annotations.Nullable;
 
 /** Sends a replica's state to a peer that is behind: a flag, a checkpoint, and then each output log as in a fetch. */
 final class ReplicaUpload implements SessionHandler {
     private final FragmentHost host;
-    private final BacklogSender sender;
+    private final Scheduler scheduler;
+    private @Nullable BacklogSender sender;
 
-    ReplicaUpload(FragmentHost host, Scheduler scheduler, Session session) {
+    ReplicaUpload(FragmentHost host, Scheduler scheduler) {
         this.host = host;
-        sender = new BacklogSender(scheduler, session);
+        this.scheduler = scheduler;
     }
 
     @Override
@@ -33,24 +35,19 @@ final class ReplicaUpload implements SessionHandler {
         for (long retainedFrom : checkpoint.retainedFrom()) {
             cursors.add(replica.openCursor(cursors.size(), retainedFrom, checkpoint.cursor()));
         }
-        sender.start(new BacklogSender.Cursor() {
-            @Override
-            public long getPosition() {
-                return cursors.getFirst().getPosition();
+        sender = new BacklogSender(scheduler, session, target -> {
+            if (!cursors.getFirst().sendNext(target)) {
+                cursors.removeFirst();
             }
-
-            @Override
-            public boolean sendNext(Session target) {
-                if (!cursors.getFirst().sendNext(target)) {
-                    cursors.removeFirst();
-                }
-                return !cursors.isEmpty();
-            }
+            return !cursors.isEmpty();
         });
+        sender.onWritable();
     }
 
     @Override
     public void onWritable(Session session) {
-        sender.onWritable();
+        if (sender != null) {
+            sender.onWritable();
+        }
     }
 }

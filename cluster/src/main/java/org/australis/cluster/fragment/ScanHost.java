@@ -30,6 +30,7 @@ final class ScanHost {
 
     private final Endpoint endpoint;
     private final LocalPartitions partitions;
+    private final RecomputationQueue recomputations;
     private final Map<ScanInput.Key, ScanInput> inputs = new LinkedHashMap<>();
     private final Map<ScanKey, RunningScan> scans = new LinkedHashMap<>();
     private final Map<ScanKey, Long> lastUseNanos = new HashMap<>();
@@ -37,6 +38,7 @@ final class ScanHost {
     ScanHost(Endpoint endpoint, LocalPartitions partitions) {
         this.endpoint = endpoint;
         this.partitions = partitions;
+        recomputations = new RecomputationQueue(endpoint.scheduler());
     }
 
     /** Returns the running scan, or null if this node cannot serve it yet. */
@@ -55,6 +57,7 @@ final class ScanHost {
         if (scan == null || scan.isClosed()) {
             scan = new RunningScan(
                     endpoint,
+                    recomputations,
                     query,
                     feed.scan(),
                     findOrCreateInput(createInputKey(query, feed, partition, view), view),

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.metadata.PartitionId;
@@ -17,7 +18,6 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.SUnion;
-import org.australis.engine.Pipeline;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.OriginTimeline;
 
@@ -139,7 +139,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     }
 
     @Override
-    public List<MissingInput> read(long from, long to, Pipeline pipeline) {
+    public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
         if (from < view.getRetainedFrom()) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
@@ -148,7 +148,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         }
         Batch rows = from < key.rowsEnd() ? view.read(from, Math.min(to, key.rowsEnd())) : Batch.EMPTY;
         if (!rows.isEmpty()) {
-            pipeline.accept(0, rows);
+            sink.accept(rows, 0);
         }
         return to <= union.getStableFrontier()
                 ? List.of()

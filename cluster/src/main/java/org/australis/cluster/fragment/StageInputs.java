@@ -9,16 +9,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.SUnion;
-import org.australis.engine.Pipeline;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.exchange.FeedReceiver;
@@ -173,9 +174,9 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     @Override
-    public List<MissingInput> read(long from, long to, Pipeline pipeline) {
+    public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
         List<MissingInput> missing = new ArrayList<>(emptyScans);
-        channels.forEach(channel -> channel.read(from, to, pipeline, missing));
+        channels.forEach(channel -> channel.read(from, to, sink, missing));
         return missing;
     }
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.australis.cluster.catalog.Catalog;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.dpc.Bucket;
@@ -23,6 +24,7 @@ import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.Segment;
+import org.australis.protocol.session.Session;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -180,13 +182,17 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     }
 
     @Override
-    public BacklogSender.Cursor openCursor(int output, long from, long to) {
+    public Transfer createTransfer(Session session, int output, Span span) {
+        return new BacklogSender(endpoint.scheduler(), session, openCursor(output, span.from(), span.to()))::onWritable;
+    }
+
+    BacklogSender.Cursor openCursor(int output, long from, long to) {
         return new FeedCursor(store.getOutputs().get(output), from, to, this::isClosed, this::onFailure);
     }
 
     @Override
     public void emit(Bucket bucket, long originNanos, boolean isRevision) {
-        List<Segment> segments = query.partitionOutput(step, broadcasters.size(), bucket);
+        List<Segment> segments = bucket.toSegments(query.getStep(step).outputKeys(), broadcasters.size());
         for (int index = 0; index < segments.size(); index++) {
             Feed output = store.getOutputs().get(index);
             Segment segment = segments.get(index);

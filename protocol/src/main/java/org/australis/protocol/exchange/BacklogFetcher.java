@@ -53,6 +53,10 @@ final class BacklogFetcher implements SessionHandler {
         lastStableAdvanceNanos = endpoint.monotonicNanos();
     }
 
+    boolean isFetchingStable() {
+        return request != null && !isTentativeFetch;
+    }
+
     /** Notes that live segments or revisions before {@code time} may have been missed. */
     void recordSkippedSegments(long time) {
         verifiedSpans.remove(Timestamps.BEGINNING, Timestamps.END);

@@ -1,6 +1,7 @@
 package org.australis.protocol.exchange;
 
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.session.Session;
 import org.jspecify.annotations.Nullable;
 
@@ -9,9 +10,6 @@ public final class BacklogSender {
 
     /** Produces the messages of the answer. */
     public interface Cursor {
-        /** Returns the event time reached. Cursors run oldest first, so those on the same input share its cache. */
-        long getPosition();
-
         /** Does about 1 ms of work and sends what is ready. Returns false after the last message. */
         boolean sendNext(Session session);
     }
@@ -21,21 +19,18 @@ public final class BacklogSender {
     private @Nullable Cursor cursor;
     private boolean scheduled;
 
-    public BacklogSender(Scheduler scheduler, Session session) {
+    public BacklogSender(Scheduler scheduler, Session session, Cursor cursor) {
+        this.cursor = cursor;
         this.scheduler = scheduler;
         this.session = session;
     }
 
-    /** Starts an answer, and abandons any earlier one. */
-    public void start(Cursor newCursor) {
-        cursor = newCursor;
-        onWritable();
-    }
-
+    /** Starts or continues sending. */
     public void onWritable() {
         if (cursor != null && !scheduled && session.isWritable()) {
             scheduled = true;
-            scheduler.executeInBackground(cursor.getPosition(), this::sendNext);
+            // Sending is cheap and other nodes wait for it, so it precedes the redo of any lane.
+            scheduler.executeInBackground(Timestamps.BEGINNING, this::sendNext);
         }
     }
 

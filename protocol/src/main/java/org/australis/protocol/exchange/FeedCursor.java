@@ -31,11 +31,6 @@ public final class FeedCursor implements BacklogSender.Cursor {
     }
 
     @Override
-    public long getPosition() {
-        return position;
-    }
-
-    @Override
     public boolean sendNext(Session session) {
         if (isClosed.getAsBoolean()) {
             session.close();

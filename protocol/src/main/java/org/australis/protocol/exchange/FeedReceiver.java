@@ -137,6 +137,10 @@ public final class FeedReceiver {
                 .orElse(Timestamps.BEGINNING);
     }
 
+    public boolean isFetchingStable() {
+        return fetcher.isFetchingStable();
+    }
+
     public boolean areAllReplicasResponsive() {
         return upstreams.stream().allMatch(upstream -> upstream.isResponsive(HEDGE_SILENCE_NANOS));
     }

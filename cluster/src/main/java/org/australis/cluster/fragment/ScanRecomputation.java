@@ -1,0 +1,106 @@
+package org.australis.cluster.fragment;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dpc.Bucket;
+import org.australis.dpc.FragmentProgram;
+import org.australis.dpc.Lane;
+import org.australis.protocol.admin.Futures;
+import org.australis.protocol.feed.FeedMessage;
+import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
+import org.australis.protocol.session.Session;
+
+/** Answers one fetch from a scan by running its operators over the ingest log again. */
+final class ScanRecomputation implements FeedProvider.Transfer {
+    /** Large enough that the hand-over between threads and the message cost little. */
+    private static final int STEP_ROW_COUNT = 24_576;
+
+    private final RunningScan scan;
+    private final Scheduler scheduler;
+    private final RecomputationQueue queue;
+    private final Session session;
+    private final FragmentProgram program;
+    private final Function<Bucket, Segment> encoder;
+    private final Lane lane;
+    private final long end;
+    private boolean busy;
+
+    /**
+     * Creates a recomputation.
+     *
+     * @param program one that no other lane uses, because it runs on another thread
+     * @param encoder must be safe to call on another thread
+     */
+    ScanRecomputation(
+            RunningScan scan,
+            Scheduler scheduler,
+            RecomputationQueue queue,
+            Session session,
+            FragmentProgram program,
+            Function<Bucket, Segment> encoder,
+            Span span) {
+        this.scan = scan;
+        this.scheduler = scheduler;
+        this.queue = queue;
+        this.session = session;
+        this.program = program;
+        this.encoder = encoder;
+        lane = Lane.createEmpty(program, Math.max(span.from(), program.start()));
+        end = span.to();
+    }
+
+    @Override
+    public void onWritable() {
+        if (!busy && session.isWritable()) {
+            busy = true;
+            queue.submit(lane.getCursor(), this::runStep);
+        }
+    }
+
+    /** A recomputation that has ended stays busy, so it is never queued again. */
+    private CompletableFuture<?> runStep() {
+        ScanInput input = scan.getInput();
+        if (scan.isClosed() || !session.isOpen()) {
+            session.close();
+        } else if (lane.getOutputFrontier() >= end) {
+            session.send(new FeedMessage.FetchDone()::write);
+        } else if (lane.getCursor() < input.getRetainedFrom()) {
+            session.send(new FeedMessage.Trimmed(Timestamps.add(input.getRetainedFrom(), program.lookback()))::write);
+        } else {
+            try {
+                return computeSegment(
+                        lane.prepareStep(input, end, input.getUnion().getStableFrontier(), STEP_ROW_COUNT));
+            } catch (RuntimeException exception) {
+                onFailure(exception);
+            }
+        }
+        return CompletableFuture.completedFuture(true);
+    }
+
+    private CompletableFuture<?> computeSegment(Supplier<Optional<Bucket>> step) {
+        CompletableFuture<Optional<Segment>> result =
+                scheduler.offload(() -> step.get().map(encoder));
+        return result.handle((segment, error) -> {
+            if (error != null) {
+                onFailure(Futures.unwrapError(error));
+            } else {
+                segment.ifPresent(
+                        rows -> session.send(new FeedMessage.Data(rows, OriginTimeline.NO_ORIGIN, true)::write));
+                busy = false;
+                onWritable();
+            }
+            return true;
+        });
+    }
+
+    private void onFailure(RuntimeException error) {
+        scan.onFailure(error);
+        session.close();
+    }
+}
