@@ -1,7 +1,6 @@
 package org.australis.core.batch;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.PhysicalType;
@@ -94,7 +93,9 @@ public final class BatchCodec {
                 writer.reserve(rowCount * Double.BYTES).asDoubleBuffer().put(doubles.values(), 0, rowCount);
             case Column.Bytes bytes -> {
                 int[] lengths = new int[rowCount];
-                Arrays.setAll(lengths, bytes::getLength);
+                for (int row = 0; row < rowCount; row++) {
+                    lengths[row] = bytes.getLength(row);
+                }
                 PackedIntegers.writeInts(writer, lengths, rowCount);
                 writer.writeRaw(bytes.data(), 0, bytes.offsets()[rowCount]);
             }
@@ -123,8 +124,9 @@ public final class BatchCodec {
             case BYTES -> {
                 int[] lengths = PackedIntegers.readInts(reader, rowCount);
                 int[] offsets = new int[rowCount + 1];
+                int maxDataLength = reader.remaining();
                 for (int row = 0; row < rowCount; row++) {
-                    if (lengths[row] < 0 || lengths[row] > reader.remaining() - offsets[row]) {
+                    if (lengths[row] < 0 || lengths[row] > maxDataLength - offsets[row]) {
                         throw reader.createError("row " + row + " has the invalid length " + lengths[row]);
                     }
                     offsets[row + 1] = offsets[row] + lengths[row];

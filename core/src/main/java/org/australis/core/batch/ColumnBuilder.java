@@ -43,12 +43,7 @@ public final class ColumnBuilder {
 
     public void appendBytes(byte[] bytes, int offset, int length) {
         reserve(1);
-        int start = offsets[size];
-        int end = Math.addExact(start, length);
-        if (end > data.length) {
-            data = Arrays.copyOf(data, Math.max(end, data.length * 2));
-        }
-        System.arraycopy(bytes, offset, data, start, length);
+        int end = appendData(bytes, offset, length);
         offsets[++size] = end;
     }
 
@@ -88,18 +83,21 @@ public final class ColumnBuilder {
         if (sourceNulls != null) {
             System.arraycopy(sourceNulls, firstRow, allocateNulls(), size, count);
         }
-        int newSize = size + count;
         switch (source) {
             case Column.Ints column -> System.arraycopy(column.values(), firstRow, ints, size, count);
             case Column.Longs column -> System.arraycopy(column.values(), firstRow, longs, size, count);
             case Column.Doubles column -> System.arraycopy(column.values(), firstRow, doubles, size, count);
             case Column.Bytes column -> {
-                for (int row = firstRow; row < firstRow + count; row++) {
-                    appendBytes(column.data(), column.offsets()[row], column.getLength(row));
+                int[] sourceOffsets = column.offsets();
+                int start = sourceOffsets[firstRow];
+                appendData(column.data(), start, sourceOffsets[firstRow + count] - start);
+                int shift = offsets[size] - start;
+                for (int index = 1; index <= count; index++) {
+                    offsets[size + index] = sourceOffsets[firstRow + index] + shift;
                 }
             }
         }
-        size = newSize;
+        size += count;
     }
 
     public Column build() {
@@ -109,6 +107,17 @@ public final class ColumnBuilder {
             case DOUBLE -> new Column.Doubles(doubles, nulls);
             case BYTES -> new Column.Bytes(offsets, data, nulls);
         };
+    }
+
+    /** Copies bytes to the end of the last row's data, and returns their end offset. */
+    private int appendData(byte[] bytes, int offset, int length) {
+        int start = offsets[size];
+        int end = Math.addExact(start, length);
+        if (end > data.length) {
+            data = Arrays.copyOf(data, Math.max(end, data.length * 2));
+        }
+        System.arraycopy(bytes, offset, data, start, length);
+        return end;
     }
 
     private boolean[] allocateNulls() {

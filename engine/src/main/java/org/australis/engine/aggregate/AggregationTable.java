@@ -131,11 +131,9 @@ final class AggregationTable implements BucketState {
     }
 
     private Column buildTotalColumn(AggregateCall call, CountAccumulator rowCounts) {
-        long[] valueCounts = new long[groups.size()];
-        Arrays.setAll(valueCounts, rowCounts::getCount);
+        long[] valueCounts = rowCounts.copyCounts(groups.size());
         if (call.argument() >= 0) {
-            CountAccumulator nullCounts = (CountAccumulator) getAccumulator(State.of(StateKind.NULL_COUNT, call));
-            Arrays.setAll(valueCounts, group -> valueCounts[group] - nullCounts.getCount(group));
+            ((CountAccumulator) getAccumulator(State.of(StateKind.NULL_COUNT, call))).subtractFrom(valueCounts);
         }
         return call.kind() == AggregateCall.Kind.COUNT
                 ? new Column.Longs(valueCounts, null)

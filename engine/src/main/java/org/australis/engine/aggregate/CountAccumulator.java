@@ -8,31 +8,46 @@ import org.australis.core.batch.Column;
 /** Counts all rows, or the rows whose argument is NULL. */
 final class CountAccumulator implements Accumulator {
     private final boolean countsNulls;
+    /** Shorter than {@link #capacity} until a count changes, so a column without NULLs takes no memory. */
     private long[] counts = {};
+
+    private int capacity;
 
     CountAccumulator(boolean countsNulls) {
         this.countsNulls = countsNulls;
     }
 
-    long getCount(int group) {
-        return counts[group];
+    /** Returns a copy of the counts of the first {@code groupCount} groups. */
+    long[] copyCounts(int groupCount) {
+        return Arrays.copyOf(counts, groupCount);
+    }
+
+    void subtractFrom(long[] totals) {
+        for (int group = 0; group < Math.min(totals.length, counts.length); group++) {
+            totals[group] -= counts[group];
+        }
     }
 
     @Override
-    public void resize(int capacity) {
-        counts = Arrays.copyOf(counts, capacity);
+    public void resize(int newCapacity) {
+        capacity = newCapacity;
     }
 
     @Override
     public void addValues(int[] groups, Batch batch, int argument) {
         if (!countsNulls) {
+            allocateCounts();
             for (int group : groups) {
                 counts[group]++;
             }
             return;
         }
         boolean[] nulls = batch.getColumn(argument).nulls();
-        for (int row = 0; nulls != null && row < groups.length; row++) {
+        if (nulls == null) {
+            return;
+        }
+        allocateCounts();
+        for (int row = 0; row < groups.length; row++) {
             counts[groups[row]] += nulls[row] ? 1 : 0;
         }
     }
@@ -40,6 +55,10 @@ final class CountAccumulator implements Accumulator {
     @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         long[] values = states.getLongs(firstColumn);
+        if (countsNulls && areZero(values, groups.length)) {
+            return;
+        }
+        allocateCounts();
         for (int row = 0; row < groups.length; row++) {
             counts[groups[row]] += values[row];
         }
@@ -47,11 +66,25 @@ final class CountAccumulator implements Accumulator {
 
     @Override
     public List<Column> exportStates(int groupCount) {
-        return List.of(new Column.Longs(Arrays.copyOf(counts, groupCount), null));
+        return List.of(new Column.Longs(copyCounts(groupCount), null));
     }
 
     @Override
     public long estimateBytes() {
         return (long) Long.BYTES * counts.length;
+    }
+
+    private void allocateCounts() {
+        if (counts.length < capacity) {
+            counts = Arrays.copyOf(counts, capacity);
+        }
+    }
+
+    private static boolean areZero(long[] values, int count) {
+        long bits = 0;
+        for (int index = 0; index < count; index++) {
+            bits |= values[index];
+        }
+        return bits == 0;
     }
 }

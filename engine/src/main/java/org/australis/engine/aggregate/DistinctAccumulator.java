@@ -76,6 +76,10 @@ final class DistinctAccumulator implements Accumulator {
     @Override
     public void mergeStates(int[] groups, Batch states, int firstColumn) {
         Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn);
+        if (type == PhysicalType.INT && areBitmapValues(encoded.data(), encoded.offsets()[groups.length])) {
+            mergeBitmaps(groups, encoded);
+            return;
+        }
         WireReader reader = new WireReader(encoded.data());
         IntArrayList pairGroups = new IntArrayList(2 * groups.length);
         ColumnBuilder values = new ColumnBuilder(type, 2 * groups.length);
@@ -90,6 +94,9 @@ final class DistinctAccumulator implements Accumulator {
 
     @Override
     public List<Column> exportStates(int groupCount) {
+        if (type == PhysicalType.INT && hashedPairs.size() == 0) {
+            return List.of(exportBitmaps(groupCount));
+        }
         Pairs pairs = listPairs();
         int[] groups = pairs.groups();
         Column values = pairs.values();
@@ -118,25 +125,80 @@ final class DistinctAccumulator implements Accumulator {
         return hashedPairs.estimateBytes() + (long) Long.BYTES * bitmaps.length;
     }
 
+    /** Tests whether all bytes are even and below 128: the one-byte zigzag varints of the values from 0 to 63. */
+    private static boolean areBitmapValues(byte[] data, int length) {
+        int bits = 0;
+        for (int index = 0; index < length; index++) {
+            bits |= data[index];
+        }
+        return (bits & 0x81) == 0;
+    }
+
+    private void mergeBitmaps(int[] groups, Column.Bytes encoded) {
+        int[] offsets = encoded.offsets();
+        byte[] data = encoded.data();
+        int position = 0;
+        for (int row = 0; row < groups.length; row++) {
+            long bitmap = 0;
+            while (position < offsets[row + 1]) {
+                bitmap |= 1L << (data[position++] >> 1);
+            }
+            bitmaps[groups[row]] |= bitmap;
+        }
+    }
+
+    private Column exportBitmaps(int groupCount) {
+        int[] offsets = new int[groupCount + 1];
+        for (int group = 0; group < groupCount; group++) {
+            offsets[group + 1] = offsets[group] + Long.bitCount(bitmaps[group]);
+        }
+        byte[] data = new byte[offsets[groupCount]];
+        int position = 0;
+        for (int group = 0; group < groupCount; group++) {
+            for (long bits = bitmaps[group]; bits != 0; bits &= bits - 1) {
+                data[position++] = (byte) encodeZigzag(Long.numberOfTrailingZeros(bits));
+            }
+        }
+        return new Column.Bytes(offsets, data, null);
+    }
+
     private void addPairs(int[] groups, Column values, int count) {
         Column groupColumn = new Column.Ints(groups, null);
         if (!(values instanceof Column.Ints ints)) {
             hashedPairs.assignIds(new Column[] {groupColumn, values}, count);
             return;
         }
-        IntArrayList otherRows = new IntArrayList();
-        for (int row = 0; row < count; row++) {
-            int value = ints.values()[row];
-            if (value < 0 || value >= Long.SIZE) {
-                otherRows.add(row);
-            } else if (!ints.isNull(row)) {
-                bitmaps[groups[row]] |= 1L << value;
+        int otherCount = addToBitmaps(groups, ints, count);
+        if (otherCount == 0) {
+            return;
+        }
+        int[] rows = new int[otherCount];
+        for (int row = 0, index = 0; index < otherCount; row++) {
+            if (!fitsBitmap(ints.values()[row])) {
+                rows[index++] = row;
             }
         }
-        int[] rows = otherRows.elements();
-        int otherCount = otherRows.size();
         hashedPairs.assignIds(
                 new Column[] {groupColumn.gather(rows, otherCount), ints.gather(rows, otherCount)}, otherCount);
+    }
+
+    /** Adds the values that fit a bitmap, and returns the number of other values. */
+    private int addToBitmaps(int[] groups, Column.Ints column, int count) {
+        int[] values = column.values();
+        boolean[] nulls = column.nulls();
+        int otherCount = 0;
+        for (int row = 0; row < count; row++) {
+            if (!fitsBitmap(values[row])) {
+                otherCount++;
+            } else if (nulls == null || !nulls[row]) {
+                bitmaps[groups[row]] |= 1L << values[row];
+            }
+        }
+        return otherCount;
+    }
+
+    private static boolean fitsBitmap(int value) {
+        return value >= 0 && value < Long.SIZE;
     }
 
     private static void writeValue(WireWriter writer, Column values, int row) {

@@ -1,6 +1,7 @@
 package org.australis.engine.aggregate;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
@@ -11,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX of a fixed-width type, in the order of {@link RowOrder#compareValues}. */
 final class NumericExtremumAccumulator implements Accumulator {
+    private static final long NO_VALUE = Long.MIN_VALUE;
+
     private final PhysicalType type;
     /** All ones for MIN: inverting the bits reverses the order, so the loops always keep the larger value. */
     private final long inversion;
 
+    /** {@link #NO_VALUE} for a group without a value. */
     private long[] extrema = {};
-    private boolean[] hasValue = {};
+    /** The groups that had a value whose bits equal {@link #NO_VALUE}, which only a LONG can have. */
+    private final BitSet groupsWithLowestValue = new BitSet(0);
 
     NumericExtremumAccumulator(PhysicalType type, boolean isMaximum) {
         this.type = type;
@@ -27,8 +32,7 @@ final class NumericExtremumAccumulator implements Accumulator {
     public void resize(int capacity) {
         int previousCapacity = extrema.length;
         extrema = Arrays.copyOf(extrema, capacity);
-        Arrays.fill(extrema, previousCapacity, capacity, Long.MIN_VALUE);
-        hasValue = Arrays.copyOf(hasValue, capacity);
+        Arrays.fill(extrema, previousCapacity, capacity, NO_VALUE);
     }
 
     @Override
@@ -43,6 +47,9 @@ final class NumericExtremumAccumulator implements Accumulator {
             long[] values = batch.getLongs(argument);
             for (int row = 0; row < groups.length; row++) {
                 updateExtremum(groups[row], values[row], nulls, row);
+                if ((values[row] ^ inversion) == NO_VALUE) {
+                    groupsWithLowestValue.set(groups[row]);
+                }
             }
         } else {
             int[] values = batch.getInts(argument);
@@ -62,7 +69,7 @@ final class NumericExtremumAccumulator implements Accumulator {
         ColumnBuilder builder = new ColumnBuilder(type, groupCount);
         for (int group = 0; group < groupCount; group++) {
             long bits = extrema[group] ^ inversion;
-            if (!hasValue[group]) {
+            if (extrema[group] == NO_VALUE && !groupsWithLowestValue.get(group)) {
                 builder.appendNull();
             } else if (type == PhysicalType.DOUBLE) {
                 builder.appendDouble(OrderedBits.decodeDouble(bits));
@@ -77,13 +84,12 @@ final class NumericExtremumAccumulator implements Accumulator {
 
     @Override
     public long estimateBytes() {
-        return (Long.BYTES + 1L) * extrema.length;
+        return (long) Long.BYTES * extrema.length + groupsWithLowestValue.size() / Byte.SIZE;
     }
 
     private void updateExtremum(int group, long bits, boolean @Nullable [] nulls, int row) {
         if (nulls == null || !nulls[row]) {
             extrema[group] = Math.max(extrema[group], bits ^ inversion);
-            hasValue[group] = true;
         }
     }
 }

@@ -11,6 +11,7 @@ import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.TimeBuckets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes {@link PlanNode.WindowAggregate}. Each row is added to one pane. A complete pane is emitted as it is for a
@@ -26,6 +27,11 @@ public final class WindowAggregateOperator implements Operator {
     private long minWindowStart;
     /** The group count of the last complete pane, which sizes the next one. */
     private int expectedGroupCount;
+    /** The group count of the last hopping window, which sizes the next one. */
+    private int lastWindowGroupCount;
+
+    /** The pane that was created last, or null if any pane has completed since. */
+    private @Nullable AggregationTable newestPane;
 
     private long errorCount;
 
@@ -95,15 +101,17 @@ public final class WindowAggregateOperator implements Operator {
         return errorCount;
     }
 
-    /** Only one pane gets the expected size, so that a backlog of many small panes does not multiply it. */
+    /** Each pane sizes only its successor, so that a backlog of many small panes does not multiply a large size. */
     private AggregationTable createPane() {
-        AggregationTable pane = new AggregationTable(aggregation, expectedGroupCount);
+        int groupCount = Math.max(expectedGroupCount, newestPane == null ? 0 : newestPane.getGroupCount());
         expectedGroupCount = 0;
-        return pane;
+        newestPane = new AggregationTable(aggregation, groupCount);
+        return newestPane;
     }
 
     private void completePane(long start, AggregationTable pane, Consumer<Batch> output) {
         expectedGroupCount = pane.getGroupCount();
+        newestPane = null;
         if (node.phase() == Phase.PARTIAL) {
             BatchChunks.emitChunks(pane.buildStates(start, start + paneWidth + node.delay()), output);
         } else if (node.slide() != node.size()) {
@@ -115,7 +123,6 @@ public final class WindowAggregateOperator implements Operator {
 
     /** Emits the non-empty windows that start before {@code startLimit}. It skips from one pane to the next. */
     private void emitHoppingWindows(long startLimit, Consumer<Batch> output) {
-        int groupCount = 0;
         while (true) {
             sealedPanes.removeBefore(minWindowStart);
             long pane = sealedPanes.findPaneStart(minWindowStart);
@@ -128,10 +135,10 @@ public final class WindowAggregateOperator implements Operator {
                 // The pane is in no window: it precedes the query's first one, or the slide exceeds the size.
                 minWindowStart = start;
             } else if (start < startLimit) {
-                AggregationTable window = new AggregationTable(aggregation, groupCount);
+                AggregationTable window = new AggregationTable(aggregation, lastWindowGroupCount);
                 sealedPanes.mergeSpan(start, start + node.size(), window);
                 emitWindow(start, window, output);
-                groupCount = window.getGroupCount();
+                lastWindowGroupCount = window.getGroupCount();
                 minWindowStart = start + node.slide();
             } else {
                 return;

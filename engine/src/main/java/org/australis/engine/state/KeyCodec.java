@@ -17,6 +17,7 @@ final class KeyCodec {
     private final PhysicalType type;
     private final int offset;
     private final @Nullable BytesDictionary dictionary;
+    private boolean hasNulls;
 
     /** Creates a codec for the words that start at {@code offset} within each key. */
     KeyCodec(PhysicalType type, int offset) {
@@ -61,6 +62,7 @@ final class KeyCodec {
         boolean[] nulls = column.nulls();
         for (int row = 0; nulls != null && row < rowCount; row++) {
             if (nulls[row]) {
+                hasNulls = true;
                 words[row * width + offset] = 0;
                 words[row * width + offset + getWordCount() - 1] = NULL_WORD;
             }
@@ -68,6 +70,13 @@ final class KeyCodec {
     }
 
     Column decodeColumn(long[] words, int width, int keyCount) {
+        if (type == PhysicalType.INT && !hasNulls) {
+            int[] values = new int[keyCount];
+            for (int key = 0; key < keyCount; key++) {
+                values[key] = (int) words[key * width + offset];
+            }
+            return new Column.Ints(values, null);
+        }
         ColumnBuilder builder = new ColumnBuilder(type, keyCount);
         int nullOffset = offset + getWordCount() - 1;
         for (int key = 0; key < keyCount; key++) {

@@ -10,18 +10,26 @@ import org.australis.core.schema.Schema;
 /**
  * Assigns dense ids, from 0 in order of first appearance, to the distinct values of some key columns. NULL equals NULL,
  * 0.0 equals -0.0 and NaN equals NaN. With no key columns, every row has id 0.
+ *
+ * <p>While the key is one INT column of small non-negative values, each value is the index of its own slot. Any other
+ * key is hashed.
  */
 public final class KeyTable {
     static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
     private static final int MIN_CAPACITY = 4;
     private static final int SLOTS_PER_KEY = 2;
+    private static final int MAX_DIRECT_SLOTS_PER_KEY = 16;
 
     private final KeyCodec[] codecs;
     private final int width;
     /** The key with id {@code i} is {@code keys[i * width..(i + 1) * width)}. */
     private long[] keys = {};
-    /** Linear probing. A slot holds an id plus one, or 0. */
+    /** A slot holds an id plus one, or 0. Hashed keys use linear probing. */
     private int[] slots = {};
+    /** Whether {@link #slots} is indexed by the key instead of its hash. */
+    private boolean isDirect = true;
+    /** The bitwise OR of all keys, which bounds them. It is negative if any key cannot index a slot. */
+    private int keyBits;
 
     private int capacity;
     private int size;
@@ -34,7 +42,7 @@ public final class KeyTable {
             wordCount += codecs[index].getWordCount();
         }
         width = wordCount;
-        resizeTable(Integer.highestOneBit(Math.max(MIN_CAPACITY, expectedKeyCount) * 2 - 1));
+        resizeKeys(Integer.highestOneBit(Math.max(MIN_CAPACITY, expectedKeyCount) * 2 - 1));
     }
 
     public static List<PhysicalType> listTypes(Schema schema, List<Integer> columns) {
@@ -66,19 +74,19 @@ public final class KeyTable {
         if (rowCount == 0) {
             return ids;
         }
-        if (areConstant(columns, rowCount)) {
-            Arrays.fill(ids, findOrInsert(encodeKeys(columns, 1), 0));
+        int[] runStarts = KeyRuns.findStarts(columns, rowCount);
+        if (runStarts == null) {
+            assignRowIds(columns, ids);
             return ids;
         }
-        long[] words = encodeKeys(columns, rowCount);
-        if (width == 1) {
-            for (int row = 0; row < rowCount; row++) {
-                ids[row] = findOrInsertWord(words, row);
-            }
-        } else {
-            for (int row = 0; row < rowCount; row++) {
-                ids[row] = findOrInsert(words, row * width);
-            }
+        Column[] runKeys = new Column[columns.length];
+        for (int index = 0; index < columns.length; index++) {
+            runKeys[index] = columns[index].gather(runStarts, runStarts.length);
+        }
+        int[] runIds = new int[runStarts.length];
+        assignRowIds(runKeys, runIds);
+        for (int run = 0; run < runIds.length; run++) {
+            Arrays.fill(ids, runStarts[run], run + 1 < runIds.length ? runStarts[run + 1] : rowCount, runIds[run]);
         }
         return ids;
     }
@@ -96,21 +104,80 @@ public final class KeyTable {
         return total;
     }
 
-    /** Tests whether all rows have one integer key, as with window bounds or the site of one source's batch. */
-    private static boolean areConstant(Column[] columns, int rowCount) {
-        for (Column column : columns) {
-            boolean isConstant = switch (column) {
-                case Column.Ints(int[] values, boolean[] nulls) ->
-                    nulls == null && Arrays.equals(values, 0, rowCount - 1, values, 1, rowCount);
-                case Column.Longs(long[] values, boolean[] nulls) ->
-                    nulls == null && Arrays.equals(values, 0, rowCount - 1, values, 1, rowCount);
-                default -> false;
-            };
-            if (!isConstant) {
-                return false;
+    private void assignRowIds(Column[] columns, int[] ids) {
+        if (keyBits >= 0 && columns.length == 1 && columns[0] instanceof Column.Ints ints && ints.nulls() == null) {
+            keyBits |= combineBits(ints.values(), ids.length);
+            if (keyBits >= 0 && keyBits / MAX_DIRECT_SLOTS_PER_KEY < capacity) {
+                assignDirectIds(ints.values(), ids);
+                return;
+            }
+        } else {
+            keyBits = -1;
+        }
+        if (isDirect) {
+            buildHashedSlots();
+        }
+        long[] words = encodeKeys(columns, ids.length);
+        if (width == 1) {
+            for (int row = 0; row < ids.length; row++) {
+                ids[row] = findOrInsertWord(words, row);
+            }
+        } else {
+            for (int row = 0; row < ids.length; row++) {
+                ids[row] = findOrInsert(words, row * width);
             }
         }
-        return true;
+    }
+
+    private static int combineBits(int[] values, int count) {
+        int bits = 0;
+        for (int index = 0; index < count; index++) {
+            bits |= values[index];
+        }
+        return bits;
+    }
+
+    private void assignDirectIds(int[] values, int[] ids) {
+        if (!isDirect || keyBits >= slots.length) {
+            buildDirectSlots();
+        }
+        int row = 0;
+        while (row < ids.length) {
+            if (size == capacity && slots[values[row]] == 0) {
+                resizeKeys(Math.multiplyExact(capacity, 2));
+            }
+            row = size == capacity ? findDirectIds(values, row, ids) : insertDirectKeys(values, row, ids);
+        }
+    }
+
+    /** Assigns ids from {@code firstRow} up to the first row whose key is new, and returns that row. */
+    private int findDirectIds(int[] values, int firstRow, int[] ids) {
+        int row = firstRow;
+        for (; row < ids.length && slots[values[row]] != 0; row++) {
+            ids[row] = slots[values[row]] - 1;
+        }
+        return row;
+    }
+
+    /**
+     * Assigns ids from {@code firstRow} until the table is full, and returns the next row. Whether a key is new is
+     * unpredictable, so the loop does not branch on it: it writes every key to the first unused element of {@link #keys}.
+     */
+    private int insertDirectKeys(int[] values, int firstRow, int[] ids) {
+        int keyCount = size;
+        int row = firstRow;
+        for (; row < ids.length && keyCount < keys.length; row++) {
+            int value = values[row];
+            int previousId = slots[value] - 1;
+            int newKeyMask = previousId >> 31;
+            int id = previousId + ((keyCount + 1) & newKeyMask);
+            keys[keyCount] = value;
+            keyCount -= newKeyMask;
+            slots[value] = id + 1;
+            ids[row] = id;
+        }
+        size = keyCount;
+        return row;
     }
 
     private long[] encodeKeys(Column[] columns, int rowCount) {
@@ -155,7 +222,8 @@ public final class KeyTable {
 
     private int insertKey(long[] words, int start, int slot) {
         if (size == capacity) {
-            resizeTable(Math.multiplyExact(capacity, 2));
+            resizeKeys(Math.multiplyExact(capacity, 2));
+            buildHashedSlots();
             return findOrInsert(words, start);
         }
         for (int index = 0; index < width; index++) {
@@ -165,9 +233,21 @@ public final class KeyTable {
         return size++;
     }
 
-    private void resizeTable(int newCapacity) {
+    private void resizeKeys(int newCapacity) {
         capacity = newCapacity;
         keys = Arrays.copyOf(keys, Math.multiplyExact(capacity, width));
+    }
+
+    private void buildDirectSlots() {
+        isDirect = true;
+        slots = new int[Math.multiplyExact(Integer.highestOneBit(keyBits | 1), 2)];
+        for (int id = 0; id < size; id++) {
+            slots[(int) keys[id]] = id + 1;
+        }
+    }
+
+    private void buildHashedSlots() {
+        isDirect = false;
         slots = new int[Math.multiplyExact(capacity, SLOTS_PER_KEY)];
         for (int id = 0; id < size; id++) {
             int slot = selectSlot(hashKey(keys, id * width));

@@ -37,7 +37,7 @@ public final class TimeBuckets<S extends BucketState> {
     public void addRows(Batch batch) {
         long[] times = batch.getLongs(timeColumn);
         long firstStart = alignTime(times[0]);
-        if (findBucketEnd(times, 0, batch.rowCount(), firstStart) == batch.rowCount()) {
+        if (containsAll(firstStart, width, times, batch.rowCount())) {
             updateBucket(firstStart, batch, BucketState::addRows);
             return;
         }
@@ -54,6 +54,16 @@ public final class TimeBuckets<S extends BucketState> {
             IntArrayList rows = entry.getValue();
             updateBucket(entry.getLongKey(), batch.gather(rows.elements(), rows.size()), BucketState::addRows);
         }
+    }
+
+    /** Tests whether {@code times[0..count)} are all in {@code [start, start + width)}, in a loop without branches. */
+    public static boolean containsAll(long start, long width, long[] times, int count) {
+        long signs = 0;
+        for (int index = 0; index < count; index++) {
+            long offset = times[index] - start;
+            signs |= offset | (width - 1 - offset);
+        }
+        return signs >= 0;
     }
 
     /** Removes the buckets that start before {@code limit}, in time order. */

@@ -6,6 +6,8 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.TimeBuckets;
 
 /**
  * Executes {@link PlanNode.WindowAssign}. It emits one batch for the latest window of each row, one for the window before
@@ -22,12 +24,32 @@ public final class WindowAssignOperator implements StatelessOperator {
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
+        if (node.slide() == node.size() && emitSingleWindow(batch, output)) {
+            return;
+        }
         long[] starts = computeLatestStarts(batch.getLongs(node.timeColumn()), batch.rowCount());
         emitWindows(batch, starts, output);
         for (long index = Math.ceilDiv(node.size(), node.slide()); index > 1; index--) {
             starts = addDuration(starts, -node.slide());
             emitWindows(batch, starts, output);
         }
+    }
+
+    /** Emits {@code batch} with constant bounds and returns true if all its rows are in one tumbling window. */
+    private boolean emitSingleWindow(Batch batch, Consumer<Batch> output) {
+        int rowCount = batch.rowCount();
+        long[] times = batch.getLongs(node.timeColumn());
+        long start = times[0] - Math.floorMod(times[0], node.size());
+        long end = start + node.size();
+        if (start < queryStart
+                || end < start
+                || batch.getColumn(node.timeColumn()).nulls() != null
+                || !TimeBuckets.containsAll(start, node.size(), times, rowCount)) {
+            return false;
+        }
+        output.accept(
+                appendBounds(batch, BatchChunks.repeatTime(start, rowCount), BatchChunks.repeatTime(end, rowCount)));
+        return true;
     }
 
     private long[] computeLatestStarts(long[] times, int rowCount) {
@@ -46,10 +68,7 @@ public final class WindowAssignOperator implements StatelessOperator {
 
     private void emitWindows(Batch batch, long[] starts, Consumer<Batch> output) {
         long[] ends = addDuration(starts, node.size());
-        Column[] columns = Arrays.copyOf(batch.columns(), batch.columns().length + 2);
-        columns[columns.length - 2] = new Column.Longs(starts, null);
-        columns[columns.length - 1] = new Column.Longs(ends, null);
-        Batch assigned = new Batch(batch.rowCount(), batch.times(), columns);
+        Batch assigned = appendBounds(batch, starts, ends);
         Column.Longs times = (Column.Longs) batch.getColumn(node.timeColumn());
         int count = 0;
         for (int row = 0; row < starts.length; row++) {
@@ -63,6 +82,13 @@ public final class WindowAssignOperator implements StatelessOperator {
                     .toArray();
             output.accept(assigned.gather(rows, count));
         }
+    }
+
+    private static Batch appendBounds(Batch batch, long[] starts, long[] ends) {
+        Column[] columns = Arrays.copyOf(batch.columns(), batch.columns().length + 2);
+        columns[columns.length - 2] = new Column.Longs(starts, null);
+        columns[columns.length - 1] = new Column.Longs(ends, null);
+        return new Batch(batch.rowCount(), batch.times(), columns);
     }
 
     private boolean isInWindow(Column.Longs times, int row, long start, long end) {

@@ -2,8 +2,14 @@ package org.australis.engine.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
@@ -28,6 +34,60 @@ class KeyTableTest {
                         .toArray());
         assertThat(((Column.Bytes) table.buildColumn(0)).getString(keyCount - 1))
                 .isEqualTo("key 9999");
+    }
+
+    /** The batches move between direct slots, hashed slots and runs, in both directions where that is possible. */
+    @Test
+    void integerIdsFollowFirstAppearanceInEveryRepresentation() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            KeyTable table = new KeyTable(List.of(PhysicalType.INT), random.nextInt(100));
+            Map<Optional<Integer>, Integer> expectedIds = new LinkedHashMap<>();
+            for (int batchIndex = 0; batchIndex < 12; batchIndex++) {
+                List<Optional<Integer>> keys = generateKeys(random);
+                ColumnBuilder column = new ColumnBuilder(PhysicalType.INT, 0);
+                keys.forEach(key -> key.ifPresentOrElse(column::appendInt, column::appendNull));
+                keys.forEach(key -> expectedIds.putIfAbsent(key, expectedIds.size()));
+                assertThat(table.assignIds(new Column[] {column.build()}, keys.size()))
+                        .as("seed %d, batch %d", seed, batchIndex)
+                        .isEqualTo(keys.stream().mapToInt(expectedIds::get).toArray());
+            }
+            Column.Ints column = (Column.Ints) table.buildColumn(0);
+            assertThat(IntStream.range(0, table.size())
+                            .mapToObj(id -> Optional.of(column.values()[id]).filter(_ -> !column.isNull(id)))
+                            .toList())
+                    .isEqualTo(List.copyOf(expectedIds.keySet()));
+        }
+    }
+
+    private static List<Optional<Integer>> generateKeys(Random random) {
+        int minKey = random.nextInt(30) == 0 ? -3 : 0;
+        int keyLimit = 1 << random.nextInt(13);
+        int maxRunLength = random.nextInt(4) == 0 ? 100 : 1;
+        List<Optional<Integer>> keys = new ArrayList<>();
+        for (int runCount = random.nextInt(200); runCount > 0; runCount--) {
+            keys.addAll(Collections.nCopies(
+                    1 + random.nextInt(maxRunLength), Optional.of(random.nextInt(minKey, keyLimit))));
+        }
+        if (random.nextInt(30) == 0) {
+            keys.add(Optional.empty());
+        }
+        return keys;
+    }
+
+    @Test
+    void runEndsWhereAnyKeyColumnChanges() {
+        int rowCount = 600;
+        Column[] columns = {
+            new Column.Longs(
+                    IntStream.range(0, rowCount).mapToLong(row -> row / 300).toArray(), null),
+            new Column.Ints(IntStream.range(0, rowCount).map(row -> row / 200).toArray(), null)
+        };
+        KeyTable table = new KeyTable(List.of(PhysicalType.LONG, PhysicalType.INT), 0);
+        assertThat(table.assignIds(columns, rowCount))
+                .isEqualTo(IntStream.range(0, rowCount)
+                        .map(row -> row / 300 + row / 200)
+                        .toArray());
     }
 
     @Test
