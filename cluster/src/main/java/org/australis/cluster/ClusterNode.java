@@ -32,13 +32,17 @@ public final class ClusterNode {
         this(endpoint, () -> 0);
     }
 
-    /** Reads the node's copy of the catalog from its storage. */
     public ClusterNode(Endpoint endpoint, LongSupplier heapUsedBytes) {
+        this(endpoint, heapUsedBytes, IngestService.DEFAULT_MAX_CHUNK_BYTES);
+    }
+
+    /** Reads the node's copy of the catalog from its storage. Ingest logs are trimmed in files of {@code maxChunkBytes}. */
+    public ClusterNode(Endpoint endpoint, LongSupplier heapUsedBytes, long maxChunkBytes) {
         this.endpoint = endpoint;
         this.heapUsedBytes = heapUsedBytes;
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
-        this.ingest = new IngestService(endpoint, catalog, topology);
+        this.ingest = new IngestService(endpoint, catalog, topology, maxChunkBytes);
         this.fragments = new FragmentHost(endpoint, catalog, ingest);
     }
 

@@ -7,7 +7,7 @@ import org.australis.protocol.feed.MissingInput;
 /**
  * What a fragment computes.
  *
- * @param start the query's start; earlier input is never read
+ * @param start the start of the query's input; earlier input is never read
  * @param lookback how far back input can affect output, or {@code Timestamps.END}
  * @param identity names this fragment in output that is tentative only because its stable lane is behind
  */

@@ -73,9 +73,9 @@ public final class PipelineCompiler {
             case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart);
             case PlanNode.SessionAssign session -> () -> new SessionOperator(session, queryStart);
             case PlanNode.WindowAggregate aggregate -> () -> new WindowAggregateOperator(aggregate, queryStart);
-            case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate, queryStart);
-            case PlanNode.TopN topN -> () -> new TopNOperator(topN, queryStart);
-            case PlanNode.Over over -> () -> new OverOperator(over, queryStart);
+            case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate);
+            case PlanNode.TopN topN -> () -> new TopNOperator(topN);
+            case PlanNode.Over over -> () -> new OverOperator(over);
             case PlanNode.IntervalJoin join -> IntervalJoinOperator.compile(join);
             case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
         };

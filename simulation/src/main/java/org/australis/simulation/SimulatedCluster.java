@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.client.admin.AdminClient;
 import org.australis.cluster.ClusterNode;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.ingest.IngestService;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
@@ -18,6 +19,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.Endpoints;
 import org.australis.protocol.admin.AdminMethods;
+import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 
 /** Real nodes and clients in a simulated world. An exception in any of their handlers fails the run. */
@@ -32,18 +34,26 @@ public final class SimulatedCluster {
 
     /** Starts the nodes and runs the world until all of them are ready. The admin client is in the first region. */
     public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
+        this(world, config, IngestService.DEFAULT_MAX_CHUNK_BYTES);
+    }
+
+    /** {@code maxChunkBytes} is the unit in which ingest logs are trimmed. */
+    public SimulatedCluster(SimulatedWorld world, ClusterConfig config, long maxChunkBytes) {
         this.world = world;
         this.config = config;
         for (ClusterConfig.Node node : config.nodes()) {
             world.addProcess(node.name(), node.region()).start(environment -> {
-                ClusterNode clusterNode = new ClusterNode(Endpoints.create(
-                        node.name(),
-                        node.region(),
-                        config,
-                        environment,
-                        TOKEN,
-                        true,
-                        failure -> reportFailure(node.name(), failure)));
+                ClusterNode clusterNode = new ClusterNode(
+                        Endpoints.create(
+                                node.name(),
+                                node.region(),
+                                config,
+                                environment,
+                                TOKEN,
+                                true,
+                                failure -> reportFailure(node.name(), failure)),
+                        () -> 0,
+                        maxChunkBytes);
                 nodes.put(node.name(), clusterNode);
                 clusterNode.start();
             });
@@ -68,8 +78,13 @@ public final class SimulatedCluster {
 
     /** Starts a client process. */
     public Endpoint createClient(String name, String region) {
+        return startClient(world.addProcess(name, region));
+    }
+
+    /** Starts a client process that is new or down. */
+    public Endpoint startClient(SimulatedProcess process) {
         return Endpoints.create(
-                name, region, config, world.addProcess(name, region).start(), TOKEN, false, world::fail);
+                process.getName(), process.getRegion(), config, process.start(), TOKEN, false, world::fail);
     }
 
     /** Runs the world until the statements have finished. */

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.client.subscriber.QuerySubscription;
+import org.australis.cluster.ingest.IngestService;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.simulation.history.ClusterSample;
@@ -24,6 +25,7 @@ import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Reference;
+import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedNetwork;
@@ -37,10 +39,12 @@ import org.australis.testkit.SimulatedWorld;
 public final class Simulation {
     private static final long WARM_UP_NANOS = 3 * Timestamps.SECOND;
     private static final long COMPLETION_TIMEOUT_NANOS = 60 * Timestamps.SECOND;
+    private static final long SMALL_CHUNK_BYTES = 8 << 10;
     private static final int MAX_REPORTED_VIOLATIONS = 8;
 
     private final SimulatedWorld world;
     private final Topology topology;
+    private final long retentionNanos;
     private final SimulatedCluster cluster;
     private final ClusterSampler sampler;
     private final Reference reference = new Reference();
@@ -68,11 +72,25 @@ public final class Simulation {
      * @param initialSiteCount how many sites send from the beginning; {@link #addRemainingSites} adds the others
      */
     public Simulation(SimulatedWorld world, Topology topology, List<QuerySpec> queries, int initialSiteCount) {
+        this(world, topology, queries, initialSiteCount, Timestamps.END);
+    }
+
+    /** {@code retentionNanos} is that of the tables, or {@code Timestamps.END} for the default, which no run reaches. */
+    public Simulation(
+            SimulatedWorld world,
+            Topology topology,
+            List<QuerySpec> queries,
+            int initialSiteCount,
+            long retentionNanos) {
+        this.retentionNanos = retentionNanos;
         this.world = world;
         this.topology = topology;
-        cluster = new SimulatedCluster(world, topology.createConfig());
+        cluster = new SimulatedCluster(
+                world,
+                topology.createConfig(),
+                retentionNanos == Timestamps.END ? IngestService.DEFAULT_MAX_CHUNK_BYTES : SMALL_CHUNK_BYTES);
         sampler = new ClusterSampler(world, cluster.getConfig());
-        cluster.executeSql(InputData.SCHEMA_SQL);
+        cluster.executeSql(InputData.formatSchema(retentionNanos));
         cluster.await(cluster.getAdmin().loadReferenceTable(InputData.LABELS, InputData.createLabels()));
         createSources(initialSiteCount);
         for (String region : List.of(
@@ -102,6 +120,14 @@ public final class Simulation {
         return SimulatedWorld.WALL_CLOCK_ORIGIN + world.getTime();
     }
 
+    public SourceHistory getSource(int site) {
+        return sources.get(site);
+    }
+
+    public Reference getReference() {
+        return reference;
+    }
+
     public List<SubscriberHistory> getSubscribers() {
         return subscribers;
     }
@@ -114,7 +140,7 @@ public final class Simulation {
                 .orElseThrow();
     }
 
-    /** Creates a query and its subscribers. Once the load has started, it needs {@code start = 'earliest'}. */
+    /** Creates a query and its subscribers. */
     public void createQuery(QuerySpec query) {
         cluster.executeSql(query.formatStatement());
         queries.add(query);
@@ -162,6 +188,7 @@ public final class Simulation {
         world.runUntil(() -> sources.stream().allMatch(SourceHistory::isStarted), COMPLETION_TIMEOUT_NANOS);
         world.runFor(Correction.BOUND_NANOS + Timestamps.SECOND);
         closing = true;
+        long expiredBefore = Timestamps.subtract(getEventTime() + InputData.TICK_NANOS, retentionNanos);
         runUntilComplete(subscribers);
         Endpoint endpoint =
                 cluster.createClient("auditor", topology.listRegions().getFirst());
@@ -172,6 +199,10 @@ public final class Simulation {
         List<SubscriberHistory> replays =
                 queries.stream().map(query -> subscribe(endpoint, query)).toList();
         runUntilComplete(Stream.concat(Stream.of(audit), replays.stream()).toList());
+        if (audit.getQueryStart() > expiredBefore) {
+            throw new AssertionError(world.describe("the ingest logs begin at " + Row.formatTime(audit.getQueryStart())
+                    + ", but the retention covers the rows from " + Row.formatTime(expiredBefore)));
+        }
         return new History(topology, samples, sources, subscribers, replays, audit, reference);
     }
 

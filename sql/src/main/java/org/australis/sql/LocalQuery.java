@@ -39,10 +39,10 @@ public final class LocalQuery {
 
     /**
      * Adds whole rows of a table, in any order. Their times must be at or after the last boundary and before the next
-     * one. Rows before the query's start, and rows of a table that the query does not read, are ignored.
+     * one. Rows before {@link QueryPlan#computeInputStart}, and rows of a table that the query does not read, are ignored.
      */
     public void accept(String table, Batch batch) {
-        Batch rows = start == Timestamps.BEGINNING ? batch : batch.slice(start, Timestamps.END);
+        Batch rows = start == Timestamps.BEGINNING ? batch : batch.slice(plan.computeInputStart(start), Timestamps.END);
         for (int index = 0; index < scans.size() && !rows.isEmpty(); index++) {
             if (plan.scans().get(index).table().equals(table)) {
                 scans.get(index).accept(0, rows);
@@ -55,7 +55,8 @@ public final class LocalQuery {
      * previous boundary up to this one, in canonical order. {@code Timestamps.END} completes the query.
      */
     public Batch advance(long boundary) {
-        return RowOrder.sort(advanceStage(plan.stages().size() - 1, boundary));
+        Batch rows = advanceStage(plan.stages().size() - 1, boundary);
+        return RowOrder.sort(start == Timestamps.BEGINNING ? rows : rows.slice(start, Timestamps.END));
     }
 
     /** Returns how many expression evaluations failed and yielded NULL. */

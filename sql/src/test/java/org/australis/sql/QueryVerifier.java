@@ -45,6 +45,8 @@ final class QueryVerifier implements AutoCloseable {
     int verifyQuery(String select) throws SQLException {
         List<String> expected = oracle.evaluateQuery(select);
         Set<Long> digests = new HashSet<>();
+        Set<Long> startDigests = new HashSet<>();
+        long start = TestTables.drawTime(new SplittableRandom(select.hashCode()), 1);
         for (Placement placement : List.of(Placement.FUSED, Placement.STAGED)) {
             for (int parallelism : List.of(1, 3)) {
                 QueryPlan plan = TestTables.planQuery(select, placement, parallelism);
@@ -56,6 +58,7 @@ final class QueryVerifier implements AutoCloseable {
                         .as("%s", description)
                         .isEqualTo(expected);
                 digests.add(RowHash.computeDigest(result));
+                startDigests.add(verifyStart(plan, result, start, description));
                 if (parallelism == 1) {
                     verifyLookbacks(
                             plan, new QueryPlan.StageInput(false, plan.stages().size() - 1), description);
@@ -69,7 +72,36 @@ final class QueryVerifier implements AutoCloseable {
         assertThat(digests)
                 .as("digests of the rows and result times of %s", select)
                 .hasSize(1);
+        assertThat(startDigests)
+                .as("digests from start %d of %s", start, select)
+                .hasSize(1);
         return expected.size();
+    }
+
+    /** Checks that a start only removes rows, and that the planned lookback is enough. Returns the result's digest. */
+    private long verifyStart(QueryPlan plan, Batch fullResult, long start, String description) {
+        Batch result = runFromStart(plan, start);
+        QueryPlan unlimited = new QueryPlan(
+                plan.schema(), plan.scans(), plan.stages(), plan.referenceTables(), 3600 * Timestamps.SECOND);
+        List<String> rows = DuckDbOracle.formatRows(plan.schema(), result);
+        assertThat(rows)
+                .as("from start %d: %s", start, description)
+                .isEqualTo(DuckDbOracle.formatRows(plan.schema(), runFromStart(unlimited, start)));
+        List<String> fullRows = DuckDbOracle.formatRows(plan.schema(), fullResult.slice(start, Timestamps.END));
+        if (!description.contains("TUMBLE") && !description.contains("HOP") && !description.contains("SESSION")) {
+            assertThat(rows).as("from start %d: %s", start, description).isEqualTo(fullRows);
+        } else if (!description.contains("SESSION")) {
+            assertThat(new HashSet<>(fullRows).containsAll(rows))
+                    .as("from start %d: %s", start, description)
+                    .isTrue();
+        }
+        return RowHash.computeDigest(result);
+    }
+
+    private Batch runFromStart(QueryPlan plan, long start) {
+        LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, options.referenceTables(), Long.MAX_VALUE));
+        rowsByTable.forEach(query::accept);
+        return query.advance(Timestamps.END);
     }
 
     private static void verifyStructure(QueryPlan plan) {

@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.engine.PipelineOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that rows are emitted as early as they can be known. The oracle tests check that they are not emitted earlier. */
 class ResultTimeTest {
@@ -74,6 +76,24 @@ class ResultTimeTest {
         Batch result = runQuery(
                 "SELECT DISTINCT window_start FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND))", 1);
         assertThat(result.getLongs(0)[0]).isEqualTo(Timestamps.SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT window_start, COUNT(*) FROM TABLE(SESSION(TABLE a, DESCRIPTOR(ts), INTERVAL '0.1' SECOND)) GROUP BY window_start, window_end",
+                "SELECT window_start, x FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND)) QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY x) = 1"
+            })
+    void emitsExactlyTheWindowsThatBeginAtOrAfterStart(String select) {
+        Batch all = runQuery(select, Timestamps.BEGINNING);
+        for (long start = -Timestamps.SECOND; start < Timestamps.SECOND; start += TestTables.TIME_STEP) {
+            long minStart = start;
+            int[] rows = IntStream.range(0, all.rowCount())
+                    .filter(row -> all.getLongs(0)[row] >= minStart)
+                    .toArray();
+            assertThat(RowHash.computeDigest(runQuery(select, start)))
+                    .isEqualTo(RowHash.computeDigest(all.gather(rows, rows.length)));
+        }
     }
 
     @Test

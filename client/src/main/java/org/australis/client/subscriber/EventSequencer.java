@@ -53,6 +53,14 @@ final class EventSequencer {
         lastProgressNanos = clock.monotonicNanos();
     }
 
+    /** Takes over from a sequencer that has delivered only tentative events, so that they are undone when replaced. */
+    void adoptDeliveredSpans(EventSequencer previous) {
+        previous.deliveredSpans.toList().forEach(span -> deliveredSpans.add(span.from(), span.to()));
+        missing = previous.missing;
+        undo(Timestamps.BEGINNING, stableFrontier);
+        deliveredSpans.remove(Timestamps.BEGINNING, stableFrontier);
+    }
+
     void recordSegment(Segment segment, List<Span> changedSpans, long originNanos) {
         timeline.record(segment.from(), segment.to(), originNanos);
         if (pendingSpans.isEmpty()) {

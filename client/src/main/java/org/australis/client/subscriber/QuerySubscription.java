@@ -46,7 +46,7 @@ public final class QuerySubscription {
     private QueryEvent.Status lastStatus = new QueryEvent.Status(FeedState.STABLE, List.of());
     private long lastEventNanos;
     private long nextDescribeNanos;
-    private boolean hasDeliveredRows;
+    private boolean hasDeliveredStable;
     private boolean paused;
     private boolean closed;
 
@@ -127,12 +127,16 @@ public final class QuerySubscription {
         disconnect();
         deleteFeed();
         feed = new Feed(endpoint.storage(), spoolDirectory, start);
+        EventSequencer previous = sequencer;
         sequencer = new EventSequencer(
                 endpoint.environment().clock(),
                 feed,
                 description.maxDelayNanos() / 2,
                 describeOutput(description, MissingInput.Cause.BACKLOG, start),
                 this::deliver);
+        if (previous != null) {
+            sequencer.adoptDeliveredSpans(previous);
+        }
     }
 
     private FeedReceiver connect(AdminMethods.QueryDescription description, Feed target) {
@@ -205,7 +209,7 @@ public final class QuerySubscription {
         }
         if (failure != null) {
             fail(new AustralisException(AustralisException.Code.CONFLICT, failure));
-        } else if (retainedFrom > frontier && from == Timestamps.BEGINNING && !hasDeliveredRows) {
+        } else if (retainedFrom > frontier && from == Timestamps.BEGINNING && !hasDeliveredStable) {
             openFeed(description, retainedFrom);
         } else if (retainedFrom > frontier) {
             fail(new AustralisException(
@@ -254,7 +258,7 @@ public final class QuerySubscription {
 
     private void deliver(QueryEvent event) {
         if (!closed) {
-            hasDeliveredRows |= !(event instanceof QueryEvent.Status);
+            hasDeliveredStable |= event instanceof QueryEvent.Stable;
             lastEventNanos = endpoint.monotonicNanos();
             listener.onEvent(event);
         }

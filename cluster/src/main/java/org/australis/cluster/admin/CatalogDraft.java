@@ -56,8 +56,13 @@ final class CatalogDraft implements SqlCatalog {
         applyChange(kind, name, change);
     }
 
+    /** Makes the transaction fail if an entry that the draft only reads has changed meanwhile. */
+    void requireUnchanged(CatalogKind<?> kind, String name) {
+        transaction.requireUnchanged(baseState, kind, name);
+    }
+
     boolean isEmpty() {
-        return transaction.expectedVersions().isEmpty();
+        return transaction.puts().isEmpty() && transaction.deletes().isEmpty();
     }
 
     /** Returns the transaction. It fails if a changed entry, or any table, view or query, has changed meanwhile. */

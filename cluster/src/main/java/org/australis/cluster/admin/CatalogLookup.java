@@ -14,7 +14,7 @@ final class CatalogLookup {
 
     private CatalogLookup() {}
 
-    /** Completes with a snapshot that has the entry, or fails with NOT_FOUND, or UNAVAILABLE if the node has no copy. */
+    /** Completes with a snapshot that has the entry, or fails with NOT_FOUND, or UNAVAILABLE if only a stale copy lacks it. */
     static CompletableFuture<CatalogState> readSnapshotWith(
             ReplicatedCatalog catalog, CatalogKind<?> kind, String name) {
         if (catalog.getSnapshot().getEntryVersion(kind, name) != 0) {
@@ -29,7 +29,7 @@ final class CatalogLookup {
                 throw Futures.unwrapError(error);
             }
             throw new AustralisException(
-                    AustralisException.Code.NOT_FOUND,
+                    AustralisException.Code.UNAVAILABLE,
                     kind.createNotFoundError(name).getMessage()
                             + " in this node's copy of the catalog, which may be stale because no catalog leader is reachable");
         });

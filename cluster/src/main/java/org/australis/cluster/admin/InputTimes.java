@@ -1,6 +1,5 @@
 package org.australis.cluster.admin;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,16 +7,16 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.metadata.TrimLimitEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.Futures;
 import org.australis.sql.statement.StartOption;
 
-/** The event times of the tables that the {@code start} options of some queries need. Immutable once fetched. */
+/** The latest event times of the tables, for the {@code start} options of some queries. Immutable once fetched. */
 final class InputTimes {
     private final Map<String, CompletableFuture<Long>> latestTimesByTable = new TreeMap<>();
-    private final Map<String, CompletableFuture<Long>> retainedTimesByTable = new TreeMap<>();
 
     private InputTimes() {}
 
@@ -26,43 +25,40 @@ final class InputTimes {
             StreamAdministration streams, CatalogSnapshot snapshot, List<StartOption> options) {
         InputTimes times = new InputTimes();
         for (TableEntry table : snapshot.list(TableEntry.KIND)) {
-            if (table.streams().isEmpty()) {
-                continue;
-            }
-            for (StartOption option : options) {
-                if (option instanceof StartOption.Latest) {
-                    times.latestTimesByTable.computeIfAbsent(table.definition().name(), streams::findLatestTime);
-                } else {
-                    times.retainedTimesByTable.computeIfAbsent(
-                            table.definition().name(), streams::findRetainedFrom);
-                }
+            if (!table.streams().isEmpty() && options.stream().anyMatch(StartOption.Latest.class::isInstance)) {
+                times.latestTimesByTable.computeIfAbsent(table.definition().name(), streams::findLatestTime);
             }
         }
-        List<CompletableFuture<Long>> requests = new ArrayList<>(times.latestTimesByTable.values());
-        requests.addAll(times.retainedTimesByTable.values());
-        return Futures.collectAll(requests).handle((values, error) -> times);
+        return Futures.collectAll(List.copyOf(times.latestTimesByTable.values()))
+                .handle((values, error) -> times);
     }
 
-    /** Returns the start of a query. Where its tables disagree, the later time counts, so that no input is trimmed. */
-    long resolveStart(StartOption option, QueryPlan plan) {
+    /** Returns a start whose input no partition has been allowed to trim, and makes the draft depend on that. */
+    long resolveStart(StartOption option, QueryPlan plan, CatalogDraft draft) {
+        long trimLimit = Timestamps.BEGINNING;
+        for (QueryPlan.Scan scan : plan.scans()) {
+            draft.requireUnchanged(TrimLimitEntry.KIND, scan.table());
+            trimLimit = Math.max(trimLimit, TrimLimitEntry.findLimit(draft.getSnapshot(), scan.table()));
+        }
+        long earliestStart = Timestamps.add(trimLimit, plan.startLookback());
         if (option instanceof StartOption.Latest) {
-            return getMaxTime(latestTimesByTable, plan);
+            return Math.max(earliestStart, getLatestTime(plan));
         }
-        long retainedFrom = getMaxTime(retainedTimesByTable, plan);
         if (!(option instanceof StartOption.At(long timestamp))) {
-            return retainedFrom;
+            return earliestStart;
         }
-        if (timestamp < retainedFrom) {
+        if (timestamp < earliestStart) {
             throw AustralisException.invalid("start " + Timestamps.format(timestamp)
-                    + " is before the retained input, which begins at " + Timestamps.format(retainedFrom));
+                    + " needs input before the retained input, which begins at " + Timestamps.format(trimLimit)
+                    + "; the earliest start of this query is " + Timestamps.format(earliestStart));
         }
         return timestamp;
     }
 
-    private static long getMaxTime(Map<String, CompletableFuture<Long>> timesByTable, QueryPlan plan) {
+    private long getLatestTime(QueryPlan plan) {
         long maxTime = Timestamps.BEGINNING;
         for (QueryPlan.Scan scan : plan.scans()) {
-            CompletableFuture<Long> time = timesByTable.get(scan.table());
+            CompletableFuture<Long> time = latestTimesByTable.get(scan.table());
             if (time != null && time.isCompletedExceptionally()) {
                 AustralisException cause = Futures.unwrapError(time.exceptionNow());
                 throw new AustralisException(

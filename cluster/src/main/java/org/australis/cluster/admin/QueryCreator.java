@@ -48,7 +48,7 @@ final class QueryCreator {
         List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);
-            long start = inputTimes.resolveStart(options.start(), plan);
+            long start = inputTimes.resolveStart(options.start(), plan, draft);
             QueryPlacer.Assignment assignment = placeQuery(plan, options);
             draft.putEntry(
                     QueryEntry.KIND,

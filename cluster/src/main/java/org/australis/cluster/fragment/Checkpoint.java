@@ -9,18 +9,20 @@ import org.australis.dpc.Lane;
  * The state of a stable lane.
  *
  * @param cursor the boundary to which the pipeline has been advanced
+ * @param digest the {@link OutputDigest} of all output before {@code cursor}
  * @param retainedFrom for each output, the start of the log that belongs to this checkpoint
  */
-record Checkpoint(long cursor, List<Long> retainedFrom, byte[] state) {
-    static Checkpoint capture(Lane lane, List<Long> retainedFrom) {
+record Checkpoint(long cursor, long digest, List<Long> retainedFrom, byte[] state) {
+    static Checkpoint capture(Lane lane, OutputDigest digest, List<Long> retainedFrom) {
         WireWriter state = new WireWriter();
         lane.getPipeline().writeCheckpoint(state);
-        return new Checkpoint(lane.getCursor(), retainedFrom, state.toByteArray());
+        return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toByteArray());
     }
 
     byte[] encode() {
         WireWriter writer = new WireWriter(state.length + 32 + Long.BYTES * retainedFrom.size());
         writer.writeLong(cursor);
+        writer.writeLong(digest);
         writer.writeList(retainedFrom, WireWriter::writeLong);
         writer.writeBytes(state);
         return writer.toByteArray();
@@ -28,6 +30,7 @@ record Checkpoint(long cursor, List<Long> retainedFrom, byte[] state) {
 
     static Checkpoint decode(byte[] bytes) {
         WireReader reader = new WireReader(bytes);
-        return new Checkpoint(reader.readLong(), reader.readList(WireReader::readLong), reader.readBytes());
+        return new Checkpoint(
+                reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), reader.readBytes());
     }
 }

@@ -40,7 +40,7 @@ final class ConsumerCheckpoints {
             oldest = Math.min(
                     oldest,
                     timesByReplica.getOrDefault(
-                            new Replica(fragment, node), query.getEntry().start()));
+                            new Replica(fragment, node), query.getEntry().computeInputStart()));
         }
         return oldest;
     }

@@ -106,7 +106,7 @@ final class DeployedQuery {
     FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
         return new FragmentProgram(
                 factories.computeIfAbsent(step, this::createFactory),
-                entry.start(),
+                entry.computeInputStart(),
                 getStep(step).lookback(),
                 identity);
     }
@@ -114,7 +114,7 @@ final class DeployedQuery {
     /** Returns a program that shares no mutable state with any other, for use on another thread. */
     FragmentProgram compileUnshared(QueryPlan.StageInput step, MissingInput identity) {
         return new FragmentProgram(
-                createFactory(step), entry.start(), getStep(step).lookback(), identity);
+                createFactory(step), entry.computeInputStart(), getStep(step).lookback(), identity);
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {

@@ -56,6 +56,7 @@ public final class FragmentHost {
         endpoint.messenger().listen(Service.REPLICA_RECOVERY, _ -> new ReplicaUpload(this, scheduler));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
+        scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
         scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
             ingestFloors.shareReports();
@@ -128,11 +129,8 @@ public final class FragmentHost {
         }
     }
 
-    /** A dropped query keeps only its last stage, which holds the record. */
     private void collectAssignments(QueryEntry entry) {
-        for (int stage = entry.dropped() ? entry.stages().size() - 1 : 0;
-                stage < entry.stages().size();
-                stage++) {
+        for (int stage = entry.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
             List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
             for (int partition = 0; partition < replicasByPartition.size(); partition++) {
                 if (replicasByPartition.get(partition).contains(endpoint.name())) {

@@ -58,7 +58,7 @@ final class IngestFloors {
     void updateFloors(Map<Long, DeployedQuery> queries) {
         matches.keySet().removeIf(key -> !queries.containsKey(key.queryId()));
         for (PartitionEntry partition : catalog.getSnapshot().list(PartitionEntry.KIND)) {
-            PartitionView view = partitions.findPartition(partition.id());
+            PartitionView view = partitions.findStoredPartition(partition.id());
             if (view != null) {
                 long floor = Timestamps.END;
                 for (DeployedQuery query : queries.values()) {

@@ -5,9 +5,14 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a replica copies a peer: when it has no checkpoint, or when input that it needs has been trimmed. */
+/**
+ * Decides when a replica copies a peer: when it has no checkpoint, or when it cannot compute what a peer may have,
+ * because its input has been trimmed or its query dropped.
+ */
 final class ReplicaRecovery {
     private static final long RETRY_NANOS = 500 * Timestamps.MILLISECOND;
+
+    private static final long DROPPED_RETRY_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final DeployedQuery query;
@@ -36,11 +41,13 @@ final class ReplicaRecovery {
             if (state == ReplicaDownload.State.PEER_NOT_AHEAD || state == ReplicaDownload.State.FAILED) {
                 remainingPeerCount -= state == ReplicaDownload.State.PEER_NOT_AHEAD ? 1 : 0;
                 download = null;
-                nextAttemptNanos = endpoint.monotonicNanos() + RETRY_NANOS;
+                nextAttemptNanos = endpoint.monotonicNanos()
+                        + (remainingPeerCount <= 0 && query.getEntry().dropped() ? DROPPED_RETRY_NANOS : RETRY_NANOS);
             }
             return state == ReplicaDownload.State.SAVED;
         }
-        if ((remainingPeerCount > 0 || isInputTrimmed) && endpoint.monotonicNanos() >= nextAttemptNanos) {
+        if ((remainingPeerCount > 0 || isInputTrimmed || query.getEntry().dropped())
+                && endpoint.monotonicNanos() >= nextAttemptNanos) {
             List<String> peers = listPeers();
             if (!peers.isEmpty()) {
                 download = new ReplicaDownload(
@@ -56,7 +63,7 @@ final class ReplicaRecovery {
         }
     }
 
-    private List<String> listPeers() {
+    List<String> listPeers() {
         return query.getReplicas(id.stage(), id.partition()).stream()
                 .filter(node -> !node.equals(endpoint.name()))
                 .toList();

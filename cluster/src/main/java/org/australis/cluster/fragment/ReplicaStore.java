@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaStore {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
-    private static final FileFormat FORMAT = new FileFormat("ACKP", 1);
+    private static final FileFormat FORMAT = new FileFormat("ACKP", 2);
     private static final String GENERATION_PREFIX = "generation-";
 
     /** A store and the checkpoint found in it. */

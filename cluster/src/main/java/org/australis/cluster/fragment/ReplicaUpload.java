@@ -22,8 +22,13 @@ final class ReplicaUpload implements SessionHandler {
     @Override
     public void onMessage(Session session, WireReader request) {
         StageReplica replica = host.findReplica(FragmentId.read(request));
-        Checkpoint checkpoint = replica == null ? null : replica.captureStateAheadOf(request.readLong());
-        if (replica == null || checkpoint == null) {
+        if (replica == null) {
+            // The replica may still be starting, so the peer must ask again.
+            session.close();
+            return;
+        }
+        Checkpoint checkpoint = replica.captureStateAheadOf(request.readLong());
+        if (checkpoint == null) {
             session.send(writer -> writer.writeBoolean(false));
             return;
         }

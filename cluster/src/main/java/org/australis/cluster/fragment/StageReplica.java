@@ -43,6 +43,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private final FragmentProgram program;
     private final ReplicaStore store;
     private final Lane stableLane;
+    private final OutputDigest digest;
     private final ReplicaRecovery recovery;
     private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
     private @Nullable StageInputs inputs;
@@ -80,6 +81,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                             .restore(new WireReader(recovered.checkpoint().state())),
                     recovered.checkpoint().cursor());
         }
+        digest = new OutputDigest(recovered == null ? 0 : recovered.checkpoint().digest());
         checkpointTime = stableLane.getCursor();
         nextCheckpointNanos =
                 endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
@@ -140,6 +142,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         return isAhead
                 ? Checkpoint.capture(
                         stableLane,
+                        digest,
                         store.getOutputs().stream()
                                 .map(output -> Math.min(output.getRetainedFrom(), stableLane.getCursor()))
                                 .toList())
@@ -158,10 +161,19 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 state,
                 output.getStableFrontier(),
                 output.getLiveFrontier(),
+                checkpointTime,
                 stalledOn.isEmpty() ? output.getMissingAtLiveFrontier() : stalledOn,
                 stableLane.getPipeline().estimateStateBytes(),
                 stableLane.getPipeline().getErrorCount(),
                 isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure);
+    }
+
+    OutputDigest getDigest() {
+        return digest;
+    }
+
+    List<String> listPeers() {
+        return recovery.listPeers();
     }
 
     boolean isClosed() {
@@ -192,6 +204,9 @@ final class StageReplica implements FeedProvider, Fragment.Output {
 
     @Override
     public void emit(Bucket bucket, long originNanos, boolean isRevision) {
+        if (bucket.missing().isEmpty()) {
+            digest.addBucket(bucket);
+        }
         List<Segment> segments = bucket.toSegments(query.getStep(step).outputKeys(), broadcasters.size());
         for (int index = 0; index < segments.size(); index++) {
             Feed output = store.getOutputs().get(index);
@@ -257,7 +272,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         savingCheckpoint = true;
         try {
             Futures.addCallbacks(
-                    store.save(Checkpoint.capture(stableLane, retainedFrom)),
+                    store.save(Checkpoint.capture(stableLane, digest, retainedFrom)),
                     _ -> onCheckpointSaved(cursor),
                     this::onFailure);
         } catch (UncheckedIOException exception) {

@@ -39,6 +39,7 @@ final class HostedPartition implements Member.Listener {
     private final StreamCoordinator coordinator;
     private final CatalogReconciler reconciler;
     private final PauseFiller pauseFiller;
+    private final TrimLimit trimLimit;
     private long nextMaintenanceNanos;
 
     HostedPartition(
@@ -59,6 +60,7 @@ final class HostedPartition implements Member.Listener {
         coordinator = new StreamCoordinator(member);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
+        trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
     }
 
     Member getMember() {
@@ -76,7 +78,13 @@ final class HostedPartition implements Member.Listener {
     /** Returns null until the copy has streams, so that a consumer turns to another member. */
     @Nullable
     PartitionView findView() {
-        return member.isReadable() && !store.getView().getStreams().isEmpty() ? store.getView() : null;
+        return member.isReadable() ? findStoredView() : null;
+    }
+
+    /** Returns the copy even while it cannot be read, or null until it has streams. */
+    @Nullable
+    PartitionView findStoredView() {
+        return store.getView().getStreams().isEmpty() ? null : store.getView();
     }
 
     void poll() {
@@ -131,9 +139,9 @@ final class HostedPartition implements Member.Listener {
 
     private void runMaintenance() {
         gateway.announceCommit(true);
-        long retentionStart = Math.min(
-                store.getView().getConsumerFloor(),
-                Timestamps.subtract(store.getCommitted().computeCompleteTime(), retentionNanos));
+        long expiredBefore = Timestamps.subtract(store.getCommitted().computeCompleteTime(), retentionNanos);
+        long limit = trimLimit.requestLimit(store.getLog().findTrimmableEnd(expiredBefore));
+        long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(retentionStart);
         if (member.getEntry().members().size() > 1) {

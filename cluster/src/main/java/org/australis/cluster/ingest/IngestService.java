@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /** The ingest members of one node. It opens and deletes copies as the replica sets change, and routes requests to them. */
 public final class IngestService implements LocalPartitions {
     private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
-    private static final long DEFAULT_MAX_CHUNK_BYTES = 32 << 20;
+    public static final long DEFAULT_MAX_CHUNK_BYTES = 32 << 20;
     private static final long POLL_PERIOD_NANOS = 100 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
@@ -92,6 +92,12 @@ public final class IngestService implements LocalPartitions {
     public @Nullable PartitionView findPartition(PartitionId id) {
         HostedPartition partition = partitions.get(id);
         return partition == null ? null : partition.findView();
+    }
+
+    @Override
+    public @Nullable PartitionView findStoredPartition(PartitionId id) {
+        HostedPartition partition = partitions.get(id);
+        return partition == null ? null : partition.findStoredView();
     }
 
     /** Returns this node's part in a partition, or null if it holds no copy. */

@@ -7,4 +7,8 @@ import org.jspecify.annotations.Nullable;
 public interface LocalPartitions {
     @Nullable
     PartitionView findPartition(PartitionId id);
+
+    /** Also returns a copy that scans must not read now. It can still trim, so its consumer floor must be current. */
+    @Nullable
+    PartitionView findStoredPartition(PartitionId id);
 }

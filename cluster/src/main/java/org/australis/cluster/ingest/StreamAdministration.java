@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.replication.Probes;
 import org.australis.cluster.ingest.streams.PartitionCaller;
@@ -70,12 +69,10 @@ public final class StreamAdministration {
 
     /** Returns the latest event time of the partitions that answer, or {@code Timestamps.BEGINNING} before any input. */
     public CompletableFuture<Long> findLatestTime(String table) {
-        return findMaximum(table, StreamMethods.Description::latestTime);
-    }
-
-    /** Returns the time below which the partitions that answer have trimmed rows, or {@code Timestamps.BEGINNING}. */
-    public CompletableFuture<Long> findRetainedFrom(String table) {
-        return findMaximum(table, StreamMethods.Description::trimmedFrom);
+        return describePartitions(table, false)
+                .thenApply(descriptions -> descriptions.stream()
+                        .mapToLong(StreamMethods.Description::latestTime)
+                        .reduce(Timestamps.BEGINNING, Math::max));
     }
 
     /** Returns the status of each stream. The state is "unknown" where no member of the partition answers. */
@@ -163,12 +160,6 @@ public final class StreamAdministration {
             namesByRegion.computeIfAbsent(region, _ -> new ArrayList<>()).add(name);
         }
         return namesByRegion;
-    }
-
-    private CompletableFuture<Long> findMaximum(String table, ToLongFunction<StreamMethods.Description> getTime) {
-        return describePartitions(table, false)
-                .thenApply(descriptions ->
-                        descriptions.stream().mapToLong(getTime).reduce(Timestamps.BEGINNING, Math::max));
     }
 
     private CompletableFuture<List<StreamMethods.Description>> describePartitions(

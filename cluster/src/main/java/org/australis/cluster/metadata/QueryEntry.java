@@ -27,6 +27,16 @@ public record QueryEntry(
         List<StageAssignment> stages) {
     public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
 
+    /** Returns the time at which every feed of the query begins. Subscribers read the last one from {@link #start}. */
+    public long computeInputStart() {
+        return plan.computeInputStart(start);
+    }
+
+    /** A dropped query keeps only its last stage, which holds the record. */
+    public int findFirstHostedStage() {
+        return dropped ? stages.size() - 1 : 0;
+    }
+
     public QueryEntry withScans(List<ScanAssignment> nextScans) {
         return new QueryEntry(
                 id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, nextScans, stages);

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The next step in replacing the fragment replicas of one region's lost nodes. A replica is first added in the same
- * region, which keeps the delay budget valid. The old one is evicted only when the new one has caught up with another
- * replica, so the last copy of a record is never given up.
+ * region, which keeps the delay budget valid. The old one is evicted only when the new one's durable checkpoint has caught up
+ * with another replica's, so the last copy of a record is never given up.
  */
 final class ReplacementPlanner {
     private final CatalogSnapshot snapshot;
@@ -56,7 +56,9 @@ final class ReplacementPlanner {
     /** Adds a replica to each replicated fragment that has one on a lost node. */
     void startReplacements(NodeLoads loads) {
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            for (int stage = 0; stage < query.stages().size() && !query.dropped(); stage++) {
+            for (int stage = query.findFirstHostedStage();
+                    stage < query.stages().size();
+                    stage++) {
                 for (int partition = 0;
                         partition < query.plan().stages().get(stage).partitionCount();
                         partition++) {
@@ -72,13 +74,15 @@ final class ReplacementPlanner {
         List<String> replicas = new ArrayList<>(listReplicas(entry));
         if (!replicas.isEmpty()) {
             boolean abandoned = lostNodes.contains(entry.newNode()) || !unreachableNodes.contains(entry.oldNode());
-            long start = snapshot.get(QueryEntry.KIND, entry.query()).start();
+            long start = snapshot.get(QueryEntry.KIND, entry.query()).computeInputStart();
             Predicate<String> isNewNode = entry.newNode()::equals;
             Predicate<String> isKept = abandoned ? isNewNode.negate() : isNewNode;
-            long keptFrontier = findStableFrontier(entry, statuses, isKept);
-            long requiredFrontier = findStableFrontier(entry, previousStatuses, isKept.negate());
-            // A replica with no stable output may have an empty disk, so it proves nothing.
-            if (keptFrontier <= start || keptFrontier < requiredFrontier || (!abandoned && requiredFrontier <= start)) {
+            long keptCheckpoint = findCheckpointTime(entry, statuses, isKept);
+            long requiredCheckpoint = findCheckpointTime(entry, previousStatuses, isKept.negate());
+            // A replica with no checkpoint may have an empty disk, so it proves nothing.
+            if (keptCheckpoint <= start
+                    || keptCheckpoint < requiredCheckpoint
+                    || (!abandoned && requiredCheckpoint <= start)) {
                 return;
             }
             replicas.remove(entry.newNode());
@@ -131,14 +135,14 @@ final class ReplacementPlanner {
         transaction.put(ReplacementEntry.KIND, name, entry);
     }
 
-    private static long findStableFrontier(
+    private static long findCheckpointTime(
             ReplacementEntry entry, List<FragmentStatus> statuses, Predicate<String> nodeFilter) {
         return statuses.stream()
                 .filter(status -> status.queryId() == entry.queryId()
                         && status.stage() == entry.stage()
                         && status.partition() == entry.partition())
-                .filter(status -> status.failure().isEmpty() && nodeFilter.test(status.node()))
-                .mapToLong(FragmentStatus::stableFrontier)
+                .filter(status -> nodeFilter.test(status.node()))
+                .mapToLong(FragmentStatus::checkpointTime)
                 .max()
                 .orElse(Timestamps.BEGINNING);
     }

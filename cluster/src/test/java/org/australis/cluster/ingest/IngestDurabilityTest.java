@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.TrimLimitEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Storage;
@@ -241,7 +242,7 @@ class IngestDurabilityTest {
         retaining.getEntry().members().forEach(node -> retaining.findView(node).setConsumerFloor(END));
         retaining.world.runFor(3 * SECOND);
         assertThat(view.getRetainedFrom()).isBetween(45 * SECOND, 58 * SECOND);
-        assertThat(retaining.await(retaining.getAdministration().findRetainedFrom(TABLE)))
+        assertThat(TrimLimitEntry.findLimit(retaining.catalog.getSnapshot(), TABLE))
                 .isBetween(45 * SECOND, 58 * SECOND);
 
         retaining.getMember(0).powerOff();

@@ -64,7 +64,7 @@ final class PlacementFixture {
                         List.of()))
                 .toList();
         return new QueryPlan(
-                SCHEMA, List.of(new QueryPlan.Scan("t", streamPredicate, root, 0, List.of())), stages, List.of());
+                SCHEMA, List.of(new QueryPlan.Scan("t", streamPredicate, root, 0, List.of())), stages, List.of(), 0);
     }
 
     static QueryOptions parseOptions(String options) {

@@ -20,7 +20,7 @@ public final class GroupAggregateOperator implements Operator {
     private final TimeBuckets<AggregationTable> tables;
     private long errorCount;
 
-    public GroupAggregateOperator(PlanNode.GroupAggregate node, long queryStart) {
+    public GroupAggregateOperator(PlanNode.GroupAggregate node) {
         this(node.time(), Aggregation.create(node.input().schema(), node.keys(), node.calls(), false));
     }
 

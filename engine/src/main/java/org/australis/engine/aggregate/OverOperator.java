@@ -26,7 +26,7 @@ public final class OverOperator implements Operator {
 
     private long errorCount;
 
-    public OverOperator(PlanNode.Over node, long queryStart) {
+    public OverOperator(PlanNode.Over node) {
         this.node = node;
         pendingRows = new PendingRows(node.time().index());
     }
@@ -58,7 +58,7 @@ public final class OverOperator implements Operator {
 
     @Override
     public Operator fork() {
-        OverOperator copy = new OverOperator(node, Timestamps.BEGINNING);
+        OverOperator copy = new OverOperator(node);
         copy.pendingRows.copyFrom(pendingRows);
         copy.history = frame != null ? frame.getRows() : history;
         copy.errorCount = errorCount;

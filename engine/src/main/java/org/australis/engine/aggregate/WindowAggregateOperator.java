@@ -39,7 +39,7 @@ public final class WindowAggregateOperator implements Operator {
         this(
                 node,
                 Aggregation.create(node.input().schema(), node.keys(), node.calls(), node.phase() == Phase.FINAL),
-                queryStart);
+                node.omitsEarlyWindows() ? queryStart : Timestamps.BEGINNING);
     }
 
     private WindowAggregateOperator(PlanNode.WindowAggregate node, Aggregation aggregation, long minWindowStart) {

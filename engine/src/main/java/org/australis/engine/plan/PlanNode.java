@@ -44,9 +44,16 @@ public sealed interface PlanNode {
 
     /**
      * Emits each row once per tumbling or hopping window that contains it, with the window's bounds appended. Result
-     * times are kept. Windows that begin before the query's start are omitted.
+     * times are kept.
+     *
+     * @param omitsEarlyWindows whether windows that begin before the query's start are omitted
      */
-    record WindowAssign(PlanNode input, int timeColumn, long slide, long size) implements PlanNode {
+    record WindowAssign(PlanNode input, int timeColumn, long slide, long size, boolean omitsEarlyWindows)
+            implements PlanNode {
+        public WindowAssign(PlanNode input, int timeColumn, long slide, long size) {
+            this(input, timeColumn, slide, size, true);
+        }
+
         @Override
         public Schema schema() {
             return input.schema().append(WINDOW_FIELDS);
@@ -77,10 +84,12 @@ public sealed interface PlanNode {
     /**
      * Aggregates tumbling ({@code slide == size}) or hopping windows over panes of {@code gcd(slide, size)}. The output
      * is window_start, window_end, the keys and the aggregates, at result time {@code window_end + delay}; {@code delay}
-     * is -1 on a table's time column. Windows that begin before the query's start are omitted.
+     * is -1 on a table's time column.
      *
      * <p>PARTIAL emits the pane start, the keys and the state columns at result time {@code pane end + delay}. FINAL
      * reads that layout, so its {@code timeColumn} is 0 and its keys are 1 to n.
+     *
+     * @param omitsEarlyWindows whether windows that begin before the query's start are omitted
      */
     record WindowAggregate(
             PlanNode input,
@@ -90,8 +99,21 @@ public sealed interface PlanNode {
             long size,
             long delay,
             List<Integer> keys,
-            List<AggregateCall> calls)
+            List<AggregateCall> calls,
+            boolean omitsEarlyWindows)
             implements PlanNode {
+        public WindowAggregate(
+                PlanNode input,
+                Phase phase,
+                int timeColumn,
+                long slide,
+                long size,
+                long delay,
+                List<Integer> keys,
+                List<AggregateCall> calls) {
+            this(input, phase, timeColumn, slide, size, delay, keys, calls, true);
+        }
+
         /** The part of the aggregation that this node does. */
         public enum Phase {
             SINGLE,

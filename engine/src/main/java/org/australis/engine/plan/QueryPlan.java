@@ -2,6 +2,7 @@ package org.australis.engine.plan;
 
 import java.util.List;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema the result's columns, with the user's names
  * @param referenceTables the reference tables that any fragment reads
+ * @param startLookback how far before the query's start input can affect the result. It is finite, because a session
+ *     that began before the start is omitted.
  */
-public record QueryPlan(Schema schema, List<Scan> scans, List<Stage> stages, List<String> referenceTables) {
+public record QueryPlan(
+        Schema schema, List<Scan> scans, List<Stage> stages, List<String> referenceTables, long startLookback) {
+    /** Returns the time from which every step reads its input. Only the output from {@code queryStart} on is the result. */
+    public long computeInputStart(long queryStart) {
+        return Timestamps.subtract(queryStart, startLookback);
+    }
+
     /** What scans and stages have in common. */
     public sealed interface Step {
         PlanNode root();

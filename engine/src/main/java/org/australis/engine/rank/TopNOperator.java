@@ -20,7 +20,7 @@ public final class TopNOperator implements Operator {
     private final PlanNode.TopN node;
     private final TimeBuckets<TopNTable> tables;
 
-    public TopNOperator(PlanNode.TopN node, long queryStart) {
+    public TopNOperator(PlanNode.TopN node) {
         this.node = node;
         RankOrder order = new RankOrder(node.order());
         List<PhysicalType> keyTypes = KeyTable.listTypes(node.input().schema(), node.keys());
@@ -47,7 +47,7 @@ public final class TopNOperator implements Operator {
 
     @Override
     public Operator fork() {
-        TopNOperator copy = new TopNOperator(node, Timestamps.BEGINNING);
+        TopNOperator copy = new TopNOperator(node);
         copy.tables.copyFrom(tables);
         return copy;
     }

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.TimeBuckets;
@@ -15,11 +16,11 @@ import org.australis.engine.state.TimeBuckets;
  */
 public final class WindowAssignOperator implements StatelessOperator {
     private final PlanNode.WindowAssign node;
-    private final long queryStart;
+    private final long minWindowStart;
 
     public WindowAssignOperator(PlanNode.WindowAssign node, long queryStart) {
         this.node = node;
-        this.queryStart = queryStart;
+        minWindowStart = node.omitsEarlyWindows() ? queryStart : Timestamps.BEGINNING;
     }
 
     @Override
@@ -41,7 +42,7 @@ public final class WindowAssignOperator implements StatelessOperator {
         long[] times = batch.getLongs(node.timeColumn());
         long start = times[0] - Math.floorMod(times[0], node.size());
         long end = start + node.size();
-        if (start < queryStart
+        if (start < minWindowStart
                 || end < start
                 || batch.getColumn(node.timeColumn()).nulls() != null
                 || !TimeBuckets.containsAll(start, node.size(), times, rowCount)) {
@@ -92,7 +93,7 @@ public final class WindowAssignOperator implements StatelessOperator {
     }
 
     private boolean isInWindow(Column.Longs times, int row, long start, long end) {
-        return start >= queryStart && times.values()[row] < end && !times.isNull(row);
+        return start >= minWindowStart && times.values()[row] < end && !times.isNull(row);
     }
 
     private static long[] addDuration(long[] timestamps, long duration) {

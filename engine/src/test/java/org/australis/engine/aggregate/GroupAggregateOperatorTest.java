@@ -1,7 +1,6 @@
 package org.australis.engine.aggregate;
 
 import java.util.List;
-import org.australis.core.time.Timestamps;
 import org.australis.engine.operator.RandomRows;
 import org.australis.engine.operator.TestRow;
 import org.australis.engine.plan.AggregateCall;
@@ -27,7 +26,6 @@ class GroupAggregateOperatorTest {
                                 RandomRows.extractKey(group.getFirst(), keys),
                                 ReferenceAggregates.evaluateCalls(calls, group))))
                 .toList();
-        RandomRows.verifyOperator(
-                () -> new GroupAggregateOperator(node, Timestamps.BEGINNING), node, seed, rows, expected);
+        RandomRows.verifyOperator(() -> new GroupAggregateOperator(node), node, seed, rows, expected);
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.australis.core.time.Timestamps;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.RandomRows;
 import org.australis.engine.operator.TestRow;
@@ -37,14 +36,14 @@ class OverOperatorTest {
                         RandomRows.concatenateLists(row.values(), ReferenceAggregates.evaluateCalls(calls, frame))));
             }
         }
-        RandomRows.verifyOperator(() -> new OverOperator(node, Timestamps.BEGINNING), node, seed, rows, expected);
+        RandomRows.verifyOperator(() -> new OverOperator(node), node, seed, rows, expected);
     }
 
     @Test
     void expiredRowsAndKeysAreReleased() {
         PlanNode.Over node = new PlanNode.Over(
                 RandomRows.INPUT, new TimeColumn(0, 0), List.of(RandomRows.INT), 10, ReferenceAggregates.drawCalls(1));
-        Operator operator = new OverOperator(node, Timestamps.BEGINNING);
+        Operator operator = new OverOperator(node);
         for (long time = 0; time < 5000; time++) {
             TestRow row = TestRow.of(time, time, (int) time, time, 1.0, "key " + time, time, 1.0);
             operator.accept(0, TestRow.toBatch(RandomRows.SCHEMA, List.of(row)), _ -> {});

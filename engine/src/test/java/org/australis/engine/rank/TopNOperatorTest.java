@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
-import org.australis.core.time.Timestamps;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.OperatorHarness;
 import org.australis.engine.operator.RandomRows;
@@ -41,25 +40,22 @@ class TopNOperatorTest {
         List<TestRow> rows = new ArrayList<>(RandomRows.generateRows(seed, 500, 2, time.maxOffset()));
         rows.addAll(List.copyOf(rows.subList(0, 100)));
         List<TestRow> expected = rankNaively(node, rows);
-        RandomRows.verifyOperator(() -> new TopNOperator(node, Timestamps.BEGINNING), node, seed, rows, expected);
+        RandomRows.verifyOperator(() -> new TopNOperator(node), node, seed, rows, expected);
 
         PlanNode.TopN partial = new PlanNode.TopN(RandomRows.INPUT, time, keys, order, limit, false);
         List<TestRow> candidates = new ArrayList<>();
         for (List<TestRow> part : List.of(rows.subList(0, 300), rows.subList(300, 600))) {
             candidates.addAll(TestRow.fromBatch(OperatorHarness.verifyContract(
-                    () -> new TopNOperator(partial, Timestamps.BEGINNING),
-                    seed,
-                    TestRow.toBatch(RandomRows.SCHEMA, part))));
+                    () -> new TopNOperator(partial), seed, TestRow.toBatch(RandomRows.SCHEMA, part))));
         }
-        RandomRows.verifyOperator(() -> new TopNOperator(node, Timestamps.BEGINNING), node, seed, candidates, expected);
+        RandomRows.verifyOperator(() -> new TopNOperator(node), node, seed, candidates, expected);
     }
 
     @Test
     void stateFollowsTheLimitEvenIfEveryRowIsTheBestSoFar() {
         List<SortKey> order = List.of(new SortKey(RandomRows.MEASUREMENT, true, false));
-        Operator operator = new TopNOperator(
-                new PlanNode.TopN(RandomRows.INPUT, new TimeColumn(0, 0), List.of(0), order, 3, true),
-                Timestamps.BEGINNING);
+        Operator operator =
+                new TopNOperator(new PlanNode.TopN(RandomRows.INPUT, new TimeColumn(0, 0), List.of(0), order, 3, true));
         List<TestRow> rows = IntStream.range(0, 10_000)
                 .mapToObj(row -> TestRow.of(0, 0L, null, null, null, null, null, (double) row))
                 .toList();

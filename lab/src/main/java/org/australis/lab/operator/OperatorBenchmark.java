@@ -111,11 +111,11 @@ public final class OperatorBenchmark {
         List<SortKey> order = List.of(new SortKey(SNR, true, false));
         for (List<Integer> keys : List.of(List.of(0), List.of(0, SITE))) {
             PlanNode.TopN topN = new PlanNode.TopN(INPUT, new TimeColumn(0, SECOND - 1), keys, order, 10, false);
-            measureOperator("top 10 by " + keys.size() + " keys", () -> new TopNOperator(topN, 0), windowedRows);
+            measureOperator("top 10 by " + keys.size() + " keys", () -> new TopNOperator(topN), windowedRows);
         }
         List<AggregateCall> calls = List.of(createCall(Kind.AVG, SNR), createCall(Kind.MAX, DM));
         PlanNode.Over over = new PlanNode.Over(INPUT, TIME, List.of(CELL), 10 * SECOND, calls);
-        measureOperator("OVER 10 s", () -> new OverOperator(over, 0), rows);
+        measureOperator("OVER 10 s", () -> new OverOperator(over), rows);
         PlanNode.SessionAssign session = new PlanNode.SessionAssign(INPUT, TIME, List.of(CELL), SECOND / 500);
         measureOperator("sessions", () -> new SessionOperator(session, 0), rows);
     }

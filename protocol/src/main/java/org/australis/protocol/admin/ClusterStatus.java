@@ -44,6 +44,7 @@ public record ClusterStatus(
     /**
      * One replica of a fragment.
      *
+     * @param checkpointTime the time up to which its state and output are durable
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
      */
@@ -55,6 +56,7 @@ public record ClusterStatus(
             FeedState state,
             long stableFrontier,
             long liveFrontier,
+            long checkpointTime,
             List<MissingInput> missing,
             long stateBytes,
             long errorCount,

@@ -2,7 +2,6 @@ package org.australis.simulation.history;
 
 import java.util.List;
 import java.util.NavigableMap;
-import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.Reference;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
@@ -28,8 +27,9 @@ public record History(
         return sources.get(site).getFirstTick() <= tick;
     }
 
-    /** Returns the result of a query over all input. */
-    public List<Row> computeExpectedRows(QuerySpec query) {
-        return reference.computeResult(query.template(), (site, tick) -> true);
+    /** Returns the result of a query over all input, from its start on. */
+    public List<Row> computeExpectedRows(SubscriberHistory subscriber) {
+        return reference.computeResult(
+                subscriber.getQuery().template(), subscriber.getQueryStart(), (site, tick) -> true);
     }
 }

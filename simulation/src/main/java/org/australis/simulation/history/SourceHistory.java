@@ -15,17 +15,21 @@ import org.australis.simulation.workload.Reference;
 
 /** The source of one site. It sends one segment per table and tick, and records the outcomes. */
 public final class SourceHistory {
-    private final Endpoint endpoint;
+    private record Segment(String table, int tick, long from, long to, Batch rows) {}
+
     private final int site;
     private final InputData input;
     private final Reference reference;
     private final Map<String, SourceSender> senders = new LinkedHashMap<>();
     private final BitSet acknowledgedEventTicks = new BitSet();
     private final List<String> refusals = new ArrayList<>();
+    private final List<Segment> segments = new ArrayList<>();
+    private final BitSet outstandingIndexes = new BitSet();
+    private Endpoint endpoint;
+    private boolean suspended;
     private long boundary = Timestamps.BEGINNING;
     private long start = Timestamps.END;
     private int firstTick = Integer.MAX_VALUE;
-    private int outstandingCount;
 
     /** Creates a source that adds all that it sends to {@code reference}. */
     public SourceHistory(Endpoint endpoint, int site, InputData input, Reference reference) {
@@ -41,6 +45,27 @@ public final class SourceHistory {
         InputData.listTables(site).forEach(table -> senders.put(table, new SourceSender(endpoint, table)));
     }
 
+    /** A suspended source has no rows and sends nothing. Its next segment also covers that time. */
+    public void setSuspended(boolean isSuspended) {
+        suspended = isSuspended;
+    }
+
+    /** Notes that the process is down. Its input accumulates until {@link #restart}. */
+    public void recordCrash() {
+        senders.clear();
+    }
+
+    /** Sends all input from {@code fromTick} on again in a new process, and any earlier input that is unacknowledged. */
+    public void restart(Endpoint newEndpoint, int fromTick) {
+        endpoint = newEndpoint;
+        start(start);
+        for (int index = 0; index < segments.size(); index++) {
+            if (outstandingIndexes.get(index) || segments.get(index).tick() >= fromTick) {
+                sendSegment(index);
+            }
+        }
+    }
+
     public boolean isStarted() {
         return start != Timestamps.END;
     }
@@ -52,27 +77,38 @@ public final class SourceHistory {
 
     /** Sends a tick. The last one also closes the streams. */
     public void sendTick(int tick, boolean last) {
-        if (InputData.getTickStart(tick) < start) {
+        if (InputData.getTickStart(tick) < start || (suspended && !last)) {
             return;
         }
         firstTick = Math.min(firstTick, tick);
         long from = boundary;
         long to = last ? Timestamps.END : InputData.getTickStart(tick + 1);
         boundary = to;
-        senders.forEach((table, sender) -> {
+        for (String table : InputData.listTables(site)) {
             Batch rows = input.generateRows(table, site, tick);
             reference.addInput(table, site, tick, rows);
-            outstandingCount++;
+            segments.add(new Segment(table, tick, from, to, rows));
+            sendSegment(segments.size() - 1);
+        }
+    }
+
+    private void sendSegment(int index) {
+        Segment segment = segments.get(index);
+        outstandingIndexes.set(index);
+        SourceSender sender = senders.get(segment.table());
+        if (sender != null) {
             Futures.addCallbacks(
-                    sender.send(InputData.listStreams(table, site), from, to, rows),
-                    acknowledgement -> {
-                        outstandingCount--;
-                        if (table.equals(InputData.EVENTS)) {
-                            acknowledgedEventTicks.set(tick);
+                    sender.send(
+                            InputData.listStreams(segment.table(), site), segment.from(), segment.to(), segment.rows()),
+                    _ -> {
+                        outstandingIndexes.clear(index);
+                        if (segment.table().equals(InputData.EVENTS)) {
+                            acknowledgedEventTicks.set(segment.tick());
                         }
                     },
-                    error -> refusals.add("tick " + tick + " of " + table + ": " + error.getMessage()));
-        });
+                    error -> refusals.add(
+                            "tick " + segment.tick() + " of " + segment.table() + ": " + error.getMessage()));
+        }
     }
 
     public boolean isAcknowledged(int tick) {
@@ -81,7 +117,7 @@ public final class SourceHistory {
 
     /** Returns the number of segments that have not been acknowledged. */
     public int getOutstandingCount() {
-        return outstandingCount;
+        return outstandingIndexes.cardinality();
     }
 
     public List<String> getRefusals() {

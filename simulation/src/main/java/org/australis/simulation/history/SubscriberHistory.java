@@ -46,6 +46,7 @@ public final class SubscriberHistory implements QueryListener {
     private final List<Receipt> receipts = new ArrayList<>();
     private final SpanSet tentativeSpans = new SpanSet();
     private Schema schema = Schema.of();
+    private long queryStart = Timestamps.BEGINNING;
     private FeedState state = FeedState.STABLE;
     private long stableFrontier = Timestamps.BEGINNING;
 
@@ -59,6 +60,7 @@ public final class SubscriberHistory implements QueryListener {
     @Override
     public void onStart(AdminMethods.QueryDescription description) {
         schema = description.schema();
+        queryStart = description.start();
     }
 
     @Override
@@ -95,6 +97,11 @@ public final class SubscriberHistory implements QueryListener {
 
     public QuerySpec getQuery() {
         return query;
+    }
+
+    /** Returns the query's resolved {@code start} option. */
+    public long getQueryStart() {
+        return queryStart;
     }
 
     public long getStartTime() {

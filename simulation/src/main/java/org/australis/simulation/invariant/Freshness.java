@@ -85,11 +85,13 @@ final class Freshness implements Invariant {
             }
             unreachableTicks.add(ticks);
         }
-        Set<Row> rowsOverAllInput = new HashSet<>(history.computeExpectedRows(subscriber.getQuery()));
+        Set<Row> rowsOverAllInput = new HashSet<>(history.computeExpectedRows(subscriber));
         List<Row> requiredRows = new ArrayList<>();
         for (Row row : history.reference()
                 .computeResult(
-                        template, (site, tick) -> !unreachableTicks.get(site).get(tick))) {
+                        template,
+                        subscriber.getQueryStart(),
+                        (site, tick) -> !unreachableTicks.get(site).get(tick))) {
             int resultTick = Math.min(InputData.getTick(row.time()), lastTick);
             int lookbackTick = InputData.getTick(Math.max(
                     InputData.getTickStart(firstTick), Timestamps.subtract(row.time(), template.getLookbackNanos())));

@@ -10,7 +10,7 @@ import org.australis.simulation.workload.Row;
 
 /**
  * Every segment is acknowledged in the end, and after all faults the ingest logs still hold every acknowledged tuple
- * and each query's record is complete.
+ * within their retention, and each query's record is complete.
  */
 final class NoLoss implements Invariant {
     @Override
@@ -28,11 +28,12 @@ final class NoLoss implements Invariant {
         List<Row> acknowledgedRows = history.reference()
                 .computeResult(
                         QueryTemplate.ALL_EVENTS,
+                        history.audit().getQueryStart(),
                         (site, tick) -> sources.get(site).isAcknowledged(tick));
         StableOutput.findViolation(history.audit(), acknowledgedRows)
                 .ifPresent(violation -> violations.accept("the ingest logs: " + violation));
         for (SubscriberHistory replay : history.replays()) {
-            StableOutput.findViolation(replay, history.computeExpectedRows(replay.getQuery()))
+            StableOutput.findViolation(replay, history.computeExpectedRows(replay))
                     .ifPresent(violation -> violations.accept("the record of " + replay + ": " + violation));
         }
     }

@@ -14,13 +14,13 @@ final class StableOutput implements Invariant {
     @Override
     public void check(History history, Consumer<String> violations) {
         for (SubscriberHistory subscriber : history.subscribers()) {
-            findViolation(subscriber, history.computeExpectedRows(subscriber.getQuery()))
+            findViolation(subscriber, history.computeExpectedRows(subscriber))
                     .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
         }
     }
 
     static Optional<String> findViolation(SubscriberHistory subscriber, List<Row> expectedRows) {
-        long frontier = Timestamps.BEGINNING;
+        long frontier = subscriber.getQueryStart();
         int nextRow = 0;
         for (SubscriberHistory.Receipt receipt : subscriber.getReceipts()) {
             if (receipt.event() instanceof QueryEvent.Stable stable) {

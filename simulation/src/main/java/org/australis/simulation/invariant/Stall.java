@@ -106,7 +106,7 @@ final class Stall implements Invariant {
     }
 
     private static Optional<String> findUntrueRow(History history, SubscriberHistory subscriber) {
-        List<Row> expectedRows = history.computeExpectedRows(subscriber.getQuery());
+        List<Row> expectedRows = history.computeExpectedRows(subscriber);
         Predicate<List<Row>> containsOnlyTrueRows = switch (subscriber
                 .getQuery()
                 .template()

@@ -8,6 +8,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.sql.catalog.MemoryCatalog;
 import org.australis.sql.catalog.SqlCatalog;
 import org.australis.sql.statement.StatementParser;
@@ -42,6 +43,14 @@ public record InputData(long seed) {
     private static final int TICKS_PER_MASK = 5;
     /** Their sum depends on the order of addition unless it is exact. */
     private static final double[] EXTREME_AMOUNTS = {1e16, -1e16, 0.0, -0.0, 1e-9};
+
+    /** Returns {@link #SCHEMA_SQL} with a retention on its tables, unless that is {@code Timestamps.END}. */
+    public static String formatSchema(long retentionNanos) {
+        return retentionNanos == Timestamps.END
+                ? SCHEMA_SQL
+                : SCHEMA_SQL.replace(
+                        "WITH (", "WITH (retention = '" + Durations.formatDuration(retentionNanos) + "', ");
+    }
 
     /** Returns the event time at which a tick begins. */
     public static long getTickStart(int tick) {

@@ -34,12 +34,16 @@ public final class Reference {
 
     /** Returns the result over the selected input, in canonical order. */
     public List<Row> computeResult(QueryTemplate template, InputFilter filter) {
+        return computeResult(template, Timestamps.BEGINNING, filter);
+    }
+
+    /** Returns the result of a query with a start. */
+    public List<Row> computeResult(QueryTemplate template, long start, InputFilter filter) {
         QueryPlan plan = PLANS.computeIfAbsent(
                 template,
                 key -> QueryPlanner.plan(SqlText.of(key.getSelect()), InputData.CATALOG, PlannerOptions.DEFAULT));
         Map<String, Batch> referenceTables = Map.of(InputData.LABELS, InputData.createLabels());
-        LocalQuery query =
-                new LocalQuery(plan, new PipelineOptions(Timestamps.BEGINNING, referenceTables, Long.MAX_VALUE));
+        LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, referenceTables, Long.MAX_VALUE));
         for (String table : List.of(InputData.EVENTS, InputData.NOTICES)) {
             query.accept(
                     table,

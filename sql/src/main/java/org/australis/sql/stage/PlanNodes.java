@@ -48,7 +48,8 @@ final class PlanNodes {
             case PlanNode.Union _ -> new PlanNode.Union(inputs);
             case PlanNode.Calc calc -> new PlanNode.Calc(input, calc.predicate(), calc.projections(), calc.schema());
             case PlanNode.WindowAssign window ->
-                new PlanNode.WindowAssign(input, window.timeColumn(), window.slide(), window.size());
+                new PlanNode.WindowAssign(
+                        input, window.timeColumn(), window.slide(), window.size(), window.omitsEarlyWindows());
             case PlanNode.SessionAssign session ->
                 new PlanNode.SessionAssign(input, session.time(), session.keys(), session.gap());
             case PlanNode.WindowAggregate aggregate ->
@@ -97,6 +98,7 @@ final class PlanNodes {
                 aggregate.size(),
                 aggregate.delay(),
                 keys,
-                aggregate.calls());
+                aggregate.calls(),
+                aggregate.omitsEarlyWindows());
     }
 }

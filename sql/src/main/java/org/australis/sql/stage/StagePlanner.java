@@ -23,12 +23,18 @@ public final class StagePlanner {
 
     public static QueryPlan planStages(OperatorTree tree, Schema schema, PlannerOptions options) {
         StagePlanner planner = new StagePlanner(tree, options);
-        QueryPlan.StageInput last = planner.addProducer(tree.root(), List.of());
+        StartPlanner start = new StartPlanner(tree);
+        QueryPlan.StageInput last = planner.addProducer(start.getRoot(), List.of());
         if (last.scan() || planner.stages.getLast().partitionCount() > 1) {
             PlanNode merge = new PlanNode.Input(0, tree.root().schema());
             planner.stages.add(new QueryPlan.Stage(List.of(last), merge, 1, 0, List.of()));
         }
-        return new QueryPlan(schema, List.copyOf(planner.scans), List.copyOf(planner.stages), tree.referenceTables());
+        return new QueryPlan(
+                schema,
+                List.copyOf(planner.scans),
+                List.copyOf(planner.stages),
+                tree.referenceTables(),
+                start.computeStartLookback());
     }
 
     /** Adds the scan or stage that ends in {@code node}, after everything that it reads. */

@@ -183,6 +183,19 @@ public final class EntryLog {
         }
     }
 
+    /** Returns the end of the rows of the oldest chunks that lie wholly before {@code time}, or {@code BEGINNING}. */
+    public long findTrimmableEnd(long time) {
+        long end = Timestamps.BEGINNING;
+        for (Chunk chunk : chunks.headMap(chunks.lastKey()).values()) {
+            long rowsEnd = Objects.requireNonNull(chunk.getSummary()).getRowsEnd();
+            if (rowsEnd > time) {
+                break;
+            }
+            end = Math.max(end, rowsEnd);
+        }
+        return end;
+    }
+
     /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */
     public void trim(long maxIndex, long time) {
         while (chunks.size() > 1) {

@@ -54,10 +54,7 @@ public final class StreamCoordinator {
                     stream.getAbandonedSpans().toList()));
         }
         return CompletableFuture.completedFuture(new StreamMethods.Description(
-                store.getLogged().getLatestTime(),
-                PauseFiller.findActiveFrontier(store.getLogged()),
-                member.isHistoryComplete() ? store.getLog().getRetainedFrom() : Timestamps.BEGINNING,
-                statuses));
+                store.getLogged().getLatestTime(), PauseFiller.findActiveFrontier(store.getLogged()), statuses));
     }
 
     public CompletableFuture<StreamMethods.FenceResult> commitFence(StreamMethods.FenceRequest request) {

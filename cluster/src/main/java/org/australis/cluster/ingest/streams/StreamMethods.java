@@ -34,13 +34,9 @@ public final class StreamMethods {
      * One member's view of a partition.
      *
      * @param activeFrontier how far paused streams of other partitions may be filled; null if no stream is active
-     * @param trimmedFrom the time below which the partition has trimmed rows, as far as this member knows
      */
     public record Description(
-            long latestTime,
-            @Nullable Long activeFrontier,
-            long trimmedFrom,
-            List<ClusterStatus.StreamStatus> streams) {}
+            long latestTime, @Nullable Long activeFrontier, List<ClusterStatus.StreamStatus> streams) {}
 
     /** Commits a fence. */
     public record FenceRequest(PartitionId id, long membershipVersion) {}

@@ -1,0 +1,70 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.QueryListener;
+import org.australis.client.subscriber.QuerySubscription;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Row;
+
+/** A subscription that is outside the invariants, because it is expected to fail or to begin late. */
+final class RecordReader implements QueryListener {
+    private final List<Row> rows = new ArrayList<>();
+    private Schema schema = Schema.of();
+    private long from = Timestamps.END;
+    private long frontier = Timestamps.BEGINNING;
+    private String failure = "";
+
+    /** Subscribes in a new process of region r1. */
+    RecordReader(Simulation simulation, String query, long requestedFrom) {
+        String name = "reader-" + simulation.getWorld().listProcesses().size();
+        new QuerySubscription(simulation.getCluster().createClient(name, "r1"), query, requestedFrom, this);
+    }
+
+    @Override
+    public void onStart(AdminMethods.QueryDescription description) {
+        schema = description.schema();
+    }
+
+    @Override
+    public void onEvent(QueryEvent event) {
+        if (event instanceof QueryEvent.Stable stable) {
+            from = Math.min(from, stable.from());
+            frontier = stable.to();
+            rows.addAll(Row.listRows(stable.rows(), schema));
+        }
+    }
+
+    @Override
+    public void onFailure(AustralisException error) {
+        failure = String.valueOf(error.getMessage());
+    }
+
+    String getFailure() {
+        return failure;
+    }
+
+    long getFrom() {
+        return from;
+    }
+
+    long getFrontier() {
+        return frontier;
+    }
+
+    /** Asserts that the stable rows are those of the reference in the span that was read, and that there are some. */
+    void assertExactRows(Simulation simulation, QueryTemplate template) {
+        assertThat(rows)
+                .isNotEmpty()
+                .isEqualTo(simulation.getReference().computeResult(template, (_, _) -> true).stream()
+                        .filter(row -> row.time() >= from && row.time() < frontier)
+                        .toList());
+    }
+}
