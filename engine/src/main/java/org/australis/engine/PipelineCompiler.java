@@ -2,8 +2,10 @@ package org.australis.engine;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -26,6 +28,8 @@ public final class PipelineCompiler {
     private final Map<PlanNode, List<OperatorGraph.Edge>> consumersByNode = new HashMap<>();
     private final List<OperatorGraph.Vertex> vertices = new ArrayList<>();
     private final List<List<OperatorGraph.Edge>> consumersByPort = new ArrayList<>();
+    /** The nodes whose output arrays may be read after the call that delivers them has returned. */
+    private final Set<PlanNode> retainedNodes = new HashSet<>();
 
     private PipelineCompiler(PipelineOptions options) {
         this.options = options;
@@ -38,8 +42,21 @@ public final class PipelineCompiler {
      */
     public static PipelineFactory compile(PlanNode root, PipelineOptions options) {
         PipelineCompiler compiler = new PipelineCompiler(options);
+        compiler.markRetainedNodes(root, true);
         compiler.compileNode(root).add(OperatorGraph.Edge.OUTPUT);
         return new OperatorGraph(compiler.vertices, compiler.consumersByPort, options.memoryQuotaBytes());
+    }
+
+    private void markRetainedNodes(PlanNode node, boolean isOutputRetained) {
+        if (isOutputRetained) {
+            retainedNodes.add(node);
+        }
+        boolean isInputRetained = switch (node) {
+            case PlanNode.WindowAggregate _, PlanNode.TopN _ -> false;
+            case PlanNode.Calc _, PlanNode.WindowAssign _, PlanNode.Union _ -> isOutputRetained;
+            default -> true;
+        };
+        node.inputs().forEach(input -> markRetainedNodes(input, isInputRetained));
     }
 
     /** Adds a node after its inputs, and returns the mutable list of its consumers. */
@@ -66,11 +83,12 @@ public final class PipelineCompiler {
 
     private Supplier<Operator> compileOperator(PlanNode node) {
         long queryStart = options.queryStart();
+        boolean isOutputRetained = retainedNodes.contains(node);
         return switch (node) {
-            case PlanNode.Calc calc -> CalcOperator.compile(calc);
+            case PlanNode.Calc calc -> CalcOperator.compile(calc, isOutputRetained);
             case PlanNode.Input input -> throw new IllegalArgumentException(input + " has no operator");
             case PlanNode.Union _ -> UnionOperator::new;
-            case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart);
+            case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart, isOutputRetained);
             case PlanNode.SessionAssign session -> () -> new SessionOperator(session, queryStart);
             case PlanNode.WindowAggregate aggregate -> () -> new WindowAggregateOperator(aggregate, queryStart);
             case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate);

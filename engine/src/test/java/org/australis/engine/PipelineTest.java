@@ -45,6 +45,25 @@ class PipelineTest {
         assertThat(pipeline.getErrorCount()).isEqualTo(1);
     }
 
+    /** A filter that feeds only a top-N reuses its arrays. One that also reaches the output must not. */
+    @Test
+    void pendingOutputSurvivesTheReuseOfScratchArrays() {
+        PlanNode filter = createDivisionFilter();
+        PlanNode topN = new PlanNode.TopN(filter, TIME, List.of(), List.of(), 1, false);
+        Pipeline reusing = PipelineCompiler.compile(topN, OPTIONS).create();
+        Pipeline retaining = PipelineCompiler.compile(new PlanNode.Union(List.of(topN, filter)), OPTIONS)
+                .create();
+        for (int time = 1; time <= 2; time++) {
+            retaining.accept(0, createRows(time, 20, time));
+            reusing.accept(0, createRows(time, 20, time + 5));
+        }
+        assertThat(TestRow.fromBatch(reusing.advance(3)))
+                .containsExactlyInAnyOrder(TestRow.of(1, 1L, 6), TestRow.of(2, 2L, 7));
+        assertThat(TestRow.fromBatch(retaining.advance(3)))
+                .containsExactlyInAnyOrder(
+                        TestRow.of(1, 1L, 1), TestRow.of(1, 1L, 1), TestRow.of(2, 2L, 2), TestRow.of(2, 2L, 2));
+    }
+
     @Test
     void rowsThatAnOperatorEmitsAtABoundaryPassLaterOperatorsAtThatBoundary() {
         PlanNode unmatched = createJoin(INPUT, new PlanNode.Input(1, SCHEMA), JoinType.ANTI);

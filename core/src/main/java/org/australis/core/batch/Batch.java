@@ -75,10 +75,7 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
     public long estimateBytes() {
         long total = (long) rowCount * Long.BYTES;
         for (Column column : columns) {
-            total += (long) rowCount * (column instanceof Column.Ints ? Integer.BYTES : Long.BYTES);
-            if (column instanceof Column.Bytes bytes) {
-                total += bytes.offsets()[rowCount];
-            }
+            total += column.estimateBytes(rowCount);
         }
         return total;
     }

@@ -19,6 +19,12 @@ public sealed interface Column {
         return nulls != null && nulls[row];
     }
 
+    /** Returns the approximate heap size of the first {@code rowCount} rows. */
+    default long estimateBytes(int rowCount) {
+        long fixedBytes = (long) rowCount * (this instanceof Ints ? Integer.BYTES : Long.BYTES);
+        return this instanceof Bytes bytes ? fixedBytes + bytes.offsets()[rowCount] : fixedBytes;
+    }
+
     /** Returns a column of the rows {@code rows[0..count)}. */
     Column gather(int[] rows, int count);
 
@@ -31,7 +37,11 @@ public sealed interface Column {
 
         @Override
         public Ints gather(int[] rows, int count) {
-            int[] result = new int[count];
+            return gatherInto(new int[count], rows, count);
+        }
+
+        /** Like {@link #gather}, with the values in {@code result}. */
+        public Ints gatherInto(int[] result, int[] rows, int count) {
             for (int index = 0; index < count; index++) {
                 result[index] = values[rows[index]];
             }
@@ -48,7 +58,11 @@ public sealed interface Column {
 
         @Override
         public Longs gather(int[] rows, int count) {
-            long[] result = new long[count];
+            return gatherInto(new long[count], rows, count);
+        }
+
+        /** Like {@link #gather}, with the values in {@code result}. */
+        public Longs gatherInto(long[] result, int[] rows, int count) {
             for (int index = 0; index < count; index++) {
                 result[index] = values[rows[index]];
             }
@@ -65,7 +79,11 @@ public sealed interface Column {
 
         @Override
         public Doubles gather(int[] rows, int count) {
-            double[] result = new double[count];
+            return gatherInto(new double[count], rows, count);
+        }
+
+        /** Like {@link #gather}, with the values in {@code result}. */
+        public Doubles gatherInto(double[] result, int[] rows, int count) {
             for (int index = 0; index < count; index++) {
                 result[index] = values[rows[index]];
             }

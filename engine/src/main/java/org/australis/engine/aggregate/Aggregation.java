@@ -14,6 +14,7 @@ import org.australis.engine.state.KeyTable;
  *
  * @param stateKeys the key columns of a state batch
  * @param firstStateColumns the first column of each state in a state batch
+ * @param inputColumns the keys and arguments, each once
  * @param inputIsPartial whether the operator's input is state batches
  */
 record Aggregation(
@@ -23,6 +24,7 @@ record Aggregation(
         List<State> states,
         List<Integer> stateKeys,
         int[] firstStateColumns,
+        int[] inputColumns,
         boolean inputIsPartial) {
 
     static Aggregation create(Schema input, List<Integer> keys, List<AggregateCall> calls, boolean inputIsPartial) {
@@ -38,7 +40,20 @@ record Aggregation(
                     "a FINAL aggregation of " + calls + " needs " + columnCount + " input columns, but has " + input);
         }
         List<Integer> stateKeys = IntStream.rangeClosed(1, keys.size()).boxed().toList();
+        int[] inputColumns = IntStream.concat(
+                        keys.stream().mapToInt(Integer::intValue),
+                        states.stream().mapToInt(State::argument))
+                .filter(column -> column >= 0)
+                .distinct()
+                .toArray();
         return new Aggregation(
-                keys, KeyTable.listTypes(input, keys), calls, states, stateKeys, firstStateColumns, inputIsPartial);
+                keys,
+                KeyTable.listTypes(input, keys),
+                calls,
+                states,
+                stateKeys,
+                firstStateColumns,
+                inputColumns,
+                inputIsPartial);
     }
 }

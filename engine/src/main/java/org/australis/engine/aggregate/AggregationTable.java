@@ -17,22 +17,34 @@ import org.australis.engine.state.KeyTable;
 /**
  * The groups of one pane or window, and their accumulators. Its state batch (pane start, keys, state columns) is the
  * one format for PARTIAL output, sealed panes, forks and checkpoints.
+ *
+ * <p>Batches that are much smaller than the table are copied and added together later. The table leaves the CPU cache
+ * between two batches, so adding each at once would cost a cache miss per row and accumulator.
  */
 final class AggregationTable implements BucketState {
+    /** Smaller tables span so few cache lines that a copy of the input costs more than it saves. */
+    private static final int MIN_DEFERRING_CAPACITY = 1024;
+
+    /** Per group of capacity. It limits the deferred rows to about the size of a table with a few aggregates. */
+    private static final long MAX_DEFERRED_BYTES_PER_GROUP = 64;
+
     private final Aggregation aggregation;
     private final KeyTable groups;
     private final Accumulator[] accumulators;
+    private final DeferredRows deferredRows;
     private int capacity;
     private long errorCount;
 
     AggregationTable(Aggregation aggregation, int expectedGroupCount) {
         this.aggregation = aggregation;
         groups = new KeyTable(aggregation.keyTypes(), expectedGroupCount);
+        deferredRows = new DeferredRows(aggregation.inputColumns());
         accumulators = new Accumulator[aggregation.states().size()];
         Arrays.setAll(
                 accumulators, index -> Accumulator.create(aggregation.states().get(index)));
     }
 
+    /** Returns the number of groups, which omits those of deferred rows until states or results have been built. */
     int getGroupCount() {
         return groups.size();
     }
@@ -48,6 +60,21 @@ final class AggregationTable implements BucketState {
             importState(batch);
             return;
         }
+        if (groups.capacity() < MIN_DEFERRING_CAPACITY || batch.rowCount() > groups.capacity() / 2) {
+            accumulateRows(batch);
+            return;
+        }
+        deferredRows.addBatch(batch);
+        if (deferredRows.estimateBytes() >= MAX_DEFERRED_BYTES_PER_GROUP * groups.capacity()) {
+            accumulateDeferredRows();
+        }
+    }
+
+    private void accumulateDeferredRows() {
+        deferredRows.drainBatches(this::accumulateRows);
+    }
+
+    private void accumulateRows(Batch batch) {
         int[] ids = assignGroups(batch, aggregation.keys());
         for (int index = 0; index < accumulators.length; index++) {
             accumulators[index].addValues(
@@ -69,6 +96,7 @@ final class AggregationTable implements BucketState {
     }
 
     Batch buildStates(long paneStart, long resultTime) {
+        accumulateDeferredRows();
         List<Column> columns = buildKeyColumns(paneStart);
         for (Accumulator accumulator : accumulators) {
             columns.addAll(accumulator.exportStates(groups.size()));
@@ -78,6 +106,7 @@ final class AggregationTable implements BucketState {
 
     /** Returns one row per group: a constant column for each of {@code windowBounds}, the keys and the results. */
     Batch buildResults(long resultTime, long... windowBounds) {
+        accumulateDeferredRows();
         List<Column> columns = buildKeyColumns(windowBounds);
         for (AggregateCall call : aggregation.calls()) {
             columns.add(buildResultColumn(call));
@@ -87,7 +116,7 @@ final class AggregationTable implements BucketState {
 
     @Override
     public long estimateBytes() {
-        long total = groups.estimateBytes();
+        long total = groups.estimateBytes() + deferredRows.estimateBytes();
         for (Accumulator accumulator : accumulators) {
             total += accumulator.estimateBytes();
         }

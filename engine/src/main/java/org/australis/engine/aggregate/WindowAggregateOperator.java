@@ -110,7 +110,6 @@ public final class WindowAggregateOperator implements Operator {
     }
 
     private void completePane(long start, AggregationTable pane, Consumer<Batch> output) {
-        expectedGroupCount = pane.getGroupCount();
         newestPane = null;
         if (node.phase() == Phase.PARTIAL) {
             BatchChunks.emitChunks(pane.buildStates(start, start + paneWidth + node.delay()), output);
@@ -119,6 +118,7 @@ public final class WindowAggregateOperator implements Operator {
         } else if (start >= minWindowStart) {
             emitWindow(start, pane, output);
         }
+        expectedGroupCount = pane.getGroupCount();
     }
 
     /** Emits the non-empty windows that start before {@code startLimit}. It skips from one pane to the next. */

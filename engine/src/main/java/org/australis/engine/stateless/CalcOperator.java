@@ -14,12 +14,13 @@ import org.australis.engine.expression.ErrorCounter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.ScratchArrays;
 import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.Calc}. It copies only the selected rows of the columns that a projection reads. */
 public final class CalcOperator implements StatelessOperator {
     /** The selection vector and the columns of this many rows stay in the CPU cache between conjuncts. */
-    private static final int BLOCK_ROW_COUNT = 4096;
+    private static final int BLOCK_ROW_COUNT = ScratchArrays.MAX_ROW_COUNT;
 
     private final Program program;
     private final ErrorCounter errors = new ErrorCounter();
@@ -27,15 +28,21 @@ public final class CalcOperator implements StatelessOperator {
     private int[] selectedRows = {};
 
     private record Program(
-            @Nullable CompiledCondition predicate, List<CompiledProjection> projections, int[] inputColumns) {}
+            @Nullable CompiledCondition predicate,
+            List<CompiledProjection> projections,
+            int[] inputColumns,
+            boolean isOutputRetained) {}
 
     private CalcOperator(Program program) {
         this.program = program;
         this.filter = program.predicate() == null ? null : program.predicate().createFilter(errors);
     }
 
-    /** Compiles the node's expressions once for all the operators that the result creates. */
-    public static Supplier<Operator> compile(PlanNode.Calc node) {
+    /**
+     * Compiles the node's expressions once for all the operators that the result creates. Unless
+     * {@code isOutputRetained}, an output batch is valid only until its consumer returns.
+     */
+    public static Supplier<Operator> compile(PlanNode.Calc node, boolean isOutputRetained) {
         Expression predicate = node.predicate();
         List<CompiledProjection> projections =
                 node.projections().stream().map(CompiledProjection::new).toList();
@@ -45,7 +52,8 @@ public final class CalcOperator implements StatelessOperator {
                 projections.stream()
                         .flatMapToInt(CompiledProjection::streamInputColumns)
                         .distinct()
-                        .toArray());
+                        .toArray(),
+                isOutputRetained);
         return () -> new CalcOperator(program);
     }
 
@@ -64,18 +72,20 @@ public final class CalcOperator implements StatelessOperator {
             if (count == rowCount) {
                 output.accept(projectRows(rowCount, batch.times(), batch.columns()));
             } else if (count > 0) {
-                output.accept(projectSelectedRows(batch, count));
+                try (ScratchArrays scratch = new ScratchArrays(count, program.isOutputRetained())) {
+                    output.accept(projectSelectedRows(batch, count, scratch));
+                }
             }
         }
     }
 
-    private Batch projectSelectedRows(Batch batch, int count) {
-        Column.Longs times = new Column.Longs(batch.times(), null).gather(selectedRows, count);
+    private Batch projectSelectedRows(Batch batch, int count, ScratchArrays scratch) {
+        Column.Longs times = (Column.Longs) scratch.gatherColumn(new Column.Longs(batch.times(), null), selectedRows);
         int timeColumn = batch.findTimeColumn();
         Column[] columns = batch.columns().clone();
         for (int index : program.inputColumns()) {
             boolean isTimes = index == timeColumn && columns[index].nulls() == null;
-            columns[index] = isTimes ? times : columns[index].gather(selectedRows, count);
+            columns[index] = isTimes ? times : scratch.gatherColumn(columns[index], selectedRows);
         }
         return projectRows(count, times.values(), columns);
     }

@@ -7,7 +7,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.PlanNode;
-import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.ScratchArrays;
 import org.australis.engine.state.TimeBuckets;
 
 /**
@@ -17,8 +17,11 @@ import org.australis.engine.state.TimeBuckets;
 public final class WindowAssignOperator implements StatelessOperator {
     private final PlanNode.WindowAssign node;
     private final long minWindowStart;
+    private final boolean isOutputRetained;
 
-    public WindowAssignOperator(PlanNode.WindowAssign node, long queryStart) {
+    /** Unless {@code isOutputRetained}, an output batch is valid only until its consumer returns. */
+    public WindowAssignOperator(PlanNode.WindowAssign node, long queryStart, boolean isOutputRetained) {
+        this.isOutputRetained = isOutputRetained;
         this.node = node;
         minWindowStart = node.omitsEarlyWindows() ? queryStart : Timestamps.BEGINNING;
     }
@@ -48,8 +51,9 @@ public final class WindowAssignOperator implements StatelessOperator {
                 || !TimeBuckets.containsAll(start, node.size(), times, rowCount)) {
             return false;
         }
-        output.accept(
-                appendBounds(batch, BatchChunks.repeatTime(start, rowCount), BatchChunks.repeatTime(end, rowCount)));
+        try (ScratchArrays scratch = new ScratchArrays(rowCount, isOutputRetained)) {
+            output.accept(appendBounds(batch, scratch.repeatLong(start), scratch.repeatLong(end)));
+        }
         return true;
     }
 

@@ -12,6 +12,8 @@ import org.australis.core.batch.BatchCodec;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.OperatorHarness;
 import org.australis.engine.operator.RandomRows;
@@ -119,6 +121,34 @@ class WindowAggregateOperatorTest {
         assertThat(TestRow.fromBatch(Batch.concatenate(output)))
                 .hasSize(40_000)
                 .allMatch(row -> row.getValue(3).equals(4.0 * row.getLong(2) + 1));
+    }
+
+    /** The small batches are deferred, and are pending at forks, checkpoints and the ends of panes. */
+    @Test
+    void smallBatchesOfALargeTableYieldTheResultOfOneBatch() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<TestRow> rows = IntStream.range(0, 30_000)
+                .mapToObj(row -> createRow(row / 100, random.nextInt(1000), random.nextDouble()))
+                .toList();
+        WindowAggregate node = createNode(100, 100, List.of(RandomRows.INT), COUNT, SUM);
+        Operator operator = new WindowAggregateOperator(node, Timestamps.BEGINNING);
+        List<Batch> output = new ArrayList<>();
+        for (int time = 0; time < 300; time++) {
+            operator.accept(
+                    0, TestRow.toBatch(RandomRows.SCHEMA, rows.subList(100 * time, 100 * time + 100)), output::add);
+            operator.advance(time + 1, output::add);
+            assertThat(operator.estimateStateBytes()).isLessThan(128 << 10);
+            if (time == 130) {
+                operator = operator.fork();
+            } else if (time == 170) {
+                WireWriter checkpoint = new WireWriter();
+                operator.writeState(checkpoint);
+                operator = new WindowAggregateOperator(node, Timestamps.BEGINNING);
+                operator.readState(new WireReader(checkpoint.toByteArray()));
+            }
+        }
+        OperatorHarness.assertSameRows(Batch.concatenate(output), Batch.concatenate(runOperator(node, rows)));
+        assertThat(operator.estimateStateBytes()).isZero();
     }
 
     @Test

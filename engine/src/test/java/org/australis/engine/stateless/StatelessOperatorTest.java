@@ -41,7 +41,8 @@ class StatelessOperatorTest {
                 .map(row -> TestRow.of(
                         row.resultTime(), row.getValue(0), row.getLong(1) == 0 ? null : 6 / (int) row.getValue(1)))
                 .toList();
-        Batch actual = OperatorHarness.verifyContract(CalcOperator.compile(node), 1, TestRow.toBatch(SCHEMA, rows));
+        Batch actual =
+                OperatorHarness.verifyContract(CalcOperator.compile(node, true), 1, TestRow.toBatch(SCHEMA, rows));
         OperatorHarness.assertSameRows(actual, TestRow.toBatch(SCHEMA, expected));
     }
 
@@ -51,8 +52,8 @@ class StatelessOperatorTest {
         PlanNode.Calc calc =
                 createFilter(INPUT, createCondition(ScalarFunction.LESS, createColumn(SCHEMA, "n"), 99), "ts", "n");
         List<Batch> output = new ArrayList<>();
-        CalcOperator.compile(calc).get().accept(0, batch, output::add);
-        new WindowAssignOperator(new PlanNode.WindowAssign(INPUT, 0, 5, 10), Timestamps.BEGINNING)
+        CalcOperator.compile(calc, true).get().accept(0, batch, output::add);
+        new WindowAssignOperator(new PlanNode.WindowAssign(INPUT, 0, 5, 10), Timestamps.BEGINNING, true)
                 .accept(0, batch, output::add);
         assertThat(output)
                 .hasSize(3)
@@ -73,7 +74,7 @@ class StatelessOperatorTest {
             }
         }
         Batch actual = OperatorHarness.verifyContract(
-                () -> new WindowAssignOperator(node, queryStart), 1, TestRow.toBatch(SCHEMA, rows));
+                () -> new WindowAssignOperator(node, queryStart, true), 1, TestRow.toBatch(SCHEMA, rows));
         OperatorHarness.assertSameRows(actual, TestRow.toBatch(node.schema(), expected));
     }
 

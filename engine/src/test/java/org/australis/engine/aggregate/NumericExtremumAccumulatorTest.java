@@ -1,0 +1,24 @@
+package org.australis.engine.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.PhysicalType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NumericExtremumAccumulatorTest {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void limitsOfLongDifferFromNull(boolean isMaximum) {
+        Accumulator accumulator = new NumericExtremumAccumulator(PhysicalType.LONG, isMaximum);
+        accumulator.resize(3);
+        Column input =
+                new Column.Longs(new long[] {Long.MIN_VALUE, Long.MAX_VALUE, 0}, new boolean[] {false, false, true});
+        accumulator.addValues(new int[] {0, 1, 2}, new Batch(3, new long[3], new Column[] {input}), 0);
+        Column.Longs result = (Column.Longs) accumulator.exportStates(3).getFirst();
+        assertThat(result.values()).containsExactly(Long.MIN_VALUE, Long.MAX_VALUE, 0);
+        assertThat(result.nulls()).containsExactly(false, false, true);
+    }
+}
