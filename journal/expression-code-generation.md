@@ -78,7 +78,7 @@ compiler generates the plain variant of each.
 - With a high pass rate, the copy dominates: `beam_health` spends about 1 ns per row on the predicate and 7 on copying five
   columns. Copying runs of consecutive rows with `System.arraycopy` gave 8.4, 10.4 and 6.6 ns against 8.1, 7.3 and 8.8, and a
   4 MiB young generation gave 9.3, 8.7 and 7.9. Neither is a gain, so neither is kept. Removing the copy needs a selection
-  vector in `Batch`, which every operator would have to read.
+  vector in `Batch`, which every operator would have to read. The copy now goes to reused arrays if no consumer retains it.
 - A selective filter costs 0.4 to 1.1 ns per row, or 7 to 20 GB/s of one column. SIMD or one scan of `snr` for all queries
   would be the next step. Neither was tried.
 
@@ -89,19 +89,22 @@ compiler generates the plain variant of each.
 
 This runs the planner's output for 30 s of traffic with seed 1: scans and stages, one replica, one thread, no I/O. The cells
 are milliseconds of CPU per second of traffic, in three passes of one JVM. The first pass includes the warm-up.
+The load average was about 30.
 
 | Family | Queries | CPU |
 |---|---|---|
-| `sky_hotspot` | 30 | 422, 411, 410 |
-| `beam_health` | 20 | 267, 251, 250 |
-| `site_cluster` | 24 | 91, 86, 86 |
-| `brightest` | 15 | 84, 80, 79 |
-| `transient_alert` | 30 | 62, 58, 56 |
-| `pair_coincidence` | 40 | 42, 39, 38 |
-| `rfi_veto` | 15 | 26, 25, 24 |
-| `cone_coincidence` | 16 | 19, 18, 17 |
-| `counterpart` | 5 | 5.5, 4.9, 4.8 |
-| `burst_session` | 5 | 5.1, 3.7, 3.3 |
-| Total | 200 | 1,024, 977, 968 |
+| `sky_hotspot` | 30 | 254, 221, 235 |
+| `beam_health` | 20 | 263, 219, 238 |
+| `site_cluster` | 24 | 77, 66, 72 |
+| `transient_alert` | 30 | 73, 60, 66 |
+| `pair_coincidence` | 40 | 45, 39, 43 |
+| `brightest` | 15 | 46, 37, 40 |
+| `rfi_veto` | 15 | 26, 22, 24 |
+| `cone_coincidence` | 16 | 20, 18, 19 |
+| `counterpart` | 5 | 6.3, 5.2, 5.5 |
+| `burst_session` | 5 | 6.5, 4.1, 3.8 |
+| Total | 200 | 816, 691, 745 |
 
-The four join families take 9% of the total, filters included. The two large aggregation families take 68%.
+The four join families take 12% of the total, filters included. The two large aggregation families take 63%. Without
+the changes under "Cache misses and allocation" in `window-aggregation.md`, a run at the same time took 1,105, 895 and
+1,092.

@@ -8,8 +8,10 @@ second. `sky_hotspot` sends thousands of groups per region and pane across the W
 
 ## Design
 
-- `KeyTable` turns key columns into dense ids with linear probing. Accumulators are primitive arrays indexed by id, and
-  each runs one loop per batch. Only `MIN` and `MAX` of strings keep an object per group.
+- `KeyTable` turns key columns into dense ids: by direct indexing for one small INT, and otherwise with linear probing.
+  Accumulators are primitive arrays indexed by id, and each runs one loop per batch. Only `MIN` and `MAX` of strings
+  keep an object per group.
+- A table of 1,024 groups or more copies small input batches and accumulates them together (`DeferredRows`).
 - One format, the state batch of `PartialAggregateLayout`, serves PARTIAL output, sealed panes, forks and checkpoints.
   Calls on one argument share states. Columns for rare cases (NULL counts, carries, overflows) are constant otherwise,
   and so take no bytes per row.
@@ -60,9 +62,43 @@ A load factor of 0.25 was meant to save branch mispredictions. Against 0.5 it sh
 PARTIAL: 17.6, 14.5, 20.1 against 18.0, 12.6, 18.1 ns; `sky_hotspot` FINAL: 68, 61, 46 against 47, 63, 44 ns), so the
 table uses 0.5.
 
+## Cache misses and allocation
+
+A correction replays 60 s of input at once, and operators were the largest part of its CPU time. The profile was led by
+the first access to each state array, not by arithmetic: with 200 queries, a table leaves the cache between two ticks.
+
+These figures come from a throwaway variant of `QueryBenchmark`: 28 queries of the four largest families, 16 s of
+traffic, one scan per region, partial rows through `BatchCodec`, and C2 only for the operators and `core.batch`. Cells are
+ms of CPU per second in the third pass. The machine was loaded, so only variants that ran side by side compare; each row
+is one such run. A hash of the encoded results was the same for every variant.
+
+| Change | Scans | Stages | Largest effect |
+|---|---|---|---|
+| Direct slots for a small INT key, one lookup per run of equal keys, constant window bounds | 367 to 329 | 88 to 79 | `brightest` scan 50 to 35 |
+| Distinct bitmaps merged and exported without pair lists; no array for absent NULL counts or for "has a value"; panes and windows sized by their predecessor | 329 to 289 | 79 to 64 | `sky_hotspot` scan 175 to 149 |
+| Packed integers without a `long[]` copy or `ByteBuffer` accessors; byte columns appended in bulk | 289 to 276 | 64 to 49 | `sky_hotspot` stage 37 to 26 |
+| Filter output in arrays that the thread reuses (`ScratchArrays`) | 307 to 295 | 60 to 64 | `beam_health` scan 89 to 76, `brightest` 35 to 27 |
+| Small batches deferred (two runs of each) | 234, 226 to 158, 168 | 48, 48 to 41, 48 | `sky_hotspot` scan 126, 121 to 67, 71 |
+
+The second and third rows each bundle several edits that were not measured separately. Deferring costs memory: the
+`sky_hotspot` PARTIAL state grows from 260 to 448 KiB. One 60-pane window of 2,995 groups fell from a median of 3.7 to
+2.2 ms, and from 6.8 to 4.5 ms with C1 alone; `PaneTree` itself is unchanged.
+
+These showed no gain above the noise, and were not kept:
+
+- A limit of 4 or 64 direct slots per key instead of 16. Direct indexing alone barely helped the `sky_hotspot` scan (186 to
+  175), because a sparse slot array misses the cache as a hash table does.
+- Deferring from 128 groups instead of 1,024, or up to 256 bytes per group instead of 64.
+
+Not tried: interleaving a group's accumulators in one array, and testing the top-N threshold before the filter's copy.
+`beam_health` gained least. Its regional tables fit the cache, so its time is the filter's copy and the exact sums.
+
 ## Figures of the chosen design
 
-PARTIAL reads one region, and FINAL reads the output of all 12.
+PARTIAL reads one region, and FINAL reads the output of all 12. The table predates the previous section. One later run
+of both versions side by side, at a load average of 40, gave 99 against 47 ns for `sky_hotspot` PARTIAL, and 25 against
+19 and 46 against 36 ns for the two top-N rows. The other rows did not improve; `beam_health` FINAL read 424 against
+579 ns, which the 15 repetitions of the 60-pane window above did not confirm.
 
 | Operator | Input rows/s | ns per input row | Bytes per partial row | Peak state between ticks |
 |---|---|---|---|---|
