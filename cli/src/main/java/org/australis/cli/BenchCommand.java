@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Run a benchmark.",
-        subcommands = {BenchSkyWatchCommand.class, BenchOracleCommand.class})
+        subcommands = {BenchSkyWatchCommand.class, BenchOracleCommand.class, BenchFaultsCommand.class})
 final class BenchCommand {}

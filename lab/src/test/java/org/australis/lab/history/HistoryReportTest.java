@@ -1,0 +1,222 @@
+package org.australis.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.australis.core.time.Timestamps;
+import org.australis.lab.history.Observation.Type;
+import org.australis.lab.history.Violation.Promise;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A correct history of a split passes, and each deliberate change to it violates the matching promise. */
+class HistoryReportTest {
+    private static final Workload WORKLOAD = new Workload(7, 400, 3);
+    private static final int SECOND_COUNT = 40;
+    private static final int TICK_COUNT = 10 * SECOND_COUNT;
+    private static final List<InputRow> INPUT = WORKLOAD.generateInput(TICK_COUNT);
+    private static final int SPLIT_SECOND = 5;
+    private static final int HEAL_SECOND = 15;
+    private static final List<Observation.Missing> MISSING =
+            List.of(new Observation.Missing("absent", "r02", List.of("2", "3"), ""));
+
+    private CheckedQuery query = CheckedQuery.TUMBLING;
+    private List<Observation> events = createEvents();
+    private Fault fault = new Fault(
+            FaultKind.SPLIT,
+            List.of(),
+            List.of("r02"),
+            List.of("r01", "r03"),
+            SPLIT_SECOND * SECOND,
+            HEAL_SECOND * SECOND);
+
+    @ParameterizedTest
+    @EnumSource(value = CheckedQuery.class, names = "REGIONAL", mode = EnumSource.Mode.EXCLUDE)
+    void correctHistoryPasses(CheckedQuery checkedQuery) {
+        query = checkedQuery;
+        events = createEvents();
+        assertThat(events)
+                .anyMatch(
+                        event -> event.type() == Type.TENTATIVE && !event.rows().isEmpty());
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void lostStableRowIsFound() {
+        editRows(Type.STABLE, List::removeLast);
+        assertViolation(Promise.STABLE_OUTPUT, "is no row");
+    }
+
+    @Test
+    void repeatedStableRowIsFound() {
+        editRows(Type.STABLE, rows -> rows.add(rows.getLast()));
+        assertViolation(Promise.STABLE_OUTPUT, "expected no row");
+    }
+
+    @Test
+    void reorderedStableRowsAreFound() {
+        editRows(Type.STABLE, rows -> Collections.swap(rows, 0, 1));
+        assertViolation(Promise.STABLE_OUTPUT, "row 0 is");
+    }
+
+    @Test
+    void skippedStableSpanIsFound() {
+        events.remove(2);
+        assertViolation(Promise.STABLE_OUTPUT, "the stable frontier is 2.000 s");
+    }
+
+    @Test
+    void unfinishedOutputIsFound() {
+        events.removeLast();
+        assertViolation(Promise.STABLE_OUTPUT, "stops at 39.000 s");
+    }
+
+    @Test
+    void retractedStableSpanIsFound() {
+        events.add(3, createSpan(Type.UNDO, 1, 3 * SECOND, List.of()));
+        assertViolation(Promise.STABLE_OUTPUT, "retracts");
+    }
+
+    @Test
+    void omittedUndoIsFound() {
+        events.removeIf(event -> event.type() == Type.UNDO);
+        assertViolation(Promise.UNDO_PROTOCOL, "has not been undone");
+    }
+
+    @Test
+    void undoWithoutReplacementIsFound() {
+        events.add(findIndex(Type.TENTATIVE) + 1, createSpan(Type.UNDO, SPLIT_SECOND, 6 * SECOND, List.of()));
+        assertViolation(Promise.UNDO_PROTOCOL, "has not been replaced");
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            value = CheckedQuery.class,
+            names = {"TUMBLING", "SESSIONS", "FRAMES", "PAIRS", "TOTALS"})
+    void inventedTentativeRowIsFound(CheckedQuery checkedQuery) {
+        query = checkedQuery;
+        events = createEvents();
+        editRows(Type.TENTATIVE, rows -> {
+            List<Long> values = new ArrayList<>(rows.getFirst().values());
+            values.set(2, values.get(2) + 1);
+            rows.add(new ResultRow(rows.getFirst().time(), values));
+        });
+        assertViolation(Promise.TENTATIVE_TRUTH, "no subset");
+    }
+
+    @Test
+    void repeatedTentativeRowIsFound() {
+        editRows(Type.TENTATIVE, rows -> rows.add(rows.getFirst()));
+        assertViolation(Promise.TENTATIVE_TRUTH, "gives 2 of");
+    }
+
+    @Test
+    void wrongMissingSiteIsFound() {
+        List<Observation.Missing> missing = List.of(new Observation.Missing("absent", "r02", List.of("2"), ""));
+        events.replaceAll(event -> new Observation(
+                event.elapsed(), event.type(), event.from(), event.to(), event.rows(), missing, event.state()));
+        assertViolation(Promise.MISSING_INPUT, "it lacks");
+    }
+
+    @Test
+    void reachableRowThatWaitsForTheCorrectionIsFound() {
+        editRows(Type.TENTATIVE, List::clear);
+        assertViolation(Promise.FRESHNESS, "arrived after");
+    }
+
+    @Test
+    void slowCorrectionIsFound() {
+        events.replaceAll(event -> new Observation(
+                event.elapsed() + (event.elapsed() > HEAL_SECOND * SECOND ? 15 * SECOND : 0),
+                event.type(),
+                event.from(),
+                event.to(),
+                event.rows(),
+                event.missing(),
+                event.state()));
+        assertViolation(Promise.CORRECTION, "not stable within 15.000 s");
+        assertViolation(Promise.STATUS, "no event from 15.000 s");
+    }
+
+    @Test
+    void unreportedSplitIsFound() {
+        events.removeIf(event -> event.type() == Type.TENTATIVE || event.type() == Type.STATUS);
+        assertViolation(Promise.STATUS, "input was cut off");
+    }
+
+    @Test
+    void tentativeOutputWithoutAFaultIsFound() {
+        fault = fault.withSpan(10 * SECOND, fault.end());
+        assertViolation(Promise.ISOLATION, "no fault had begun");
+    }
+
+    /** Returns one span per second for a subscriber in r01, which lacks the sites of r02 during the split. */
+    private List<Observation> createEvents() {
+        QueryOracle whole = new QueryOracle(query, INPUT);
+        QueryOracle partial = new QueryOracle(
+                query,
+                INPUT.stream()
+                        .filter(row -> row.site() / 2 != 1 || row.time() < Workload.START_TIME + SPLIT_SECOND * SECOND)
+                        .toList());
+        List<Observation> result = new ArrayList<>();
+        for (int second = 0; second < SECOND_COUNT; second++) {
+            long elapsed = (second + 1) * SECOND;
+            if (second == HEAL_SECOND) {
+                for (int corrected = SPLIT_SECOND; corrected < HEAL_SECOND; corrected++) {
+                    result.add(createSpan(Type.UNDO, corrected, elapsed, List.of()));
+                    result.add(createResult(Type.STABLE, corrected, elapsed, whole));
+                }
+                result.add(Observation.createNote(elapsed, Type.STATUS, "stable"));
+            }
+            boolean isSplit = second >= SPLIT_SECOND && second < HEAL_SECOND;
+            result.add(
+                    createResult(isSplit ? Type.TENTATIVE : Type.STABLE, second, elapsed, isSplit ? partial : whole));
+        }
+        return result;
+    }
+
+    private static Observation createResult(Type type, int second, long elapsed, QueryOracle oracle) {
+        Observation span = createSpan(type, second, elapsed, new ArrayList<>());
+        oracle.listExpectedRows(span.from(), span.to())
+                .forEach(expected -> span.rows().add(expected.row()));
+        return span;
+    }
+
+    private static Observation createSpan(Type type, int second, long elapsed, List<ResultRow> rows) {
+        long from = second == 0 ? Timestamps.BEGINNING : Workload.START_TIME + second * SECOND;
+        long to = second == SECOND_COUNT - 1 ? Timestamps.END : Workload.START_TIME + (second + 1) * SECOND;
+        return new Observation(elapsed, type, from, to, rows, type == Type.TENTATIVE ? MISSING : List.of(), "");
+    }
+
+    private int findIndex(Type type) {
+        return events.stream().map(Observation::type).toList().indexOf(type);
+    }
+
+    private void editRows(Type type, Consumer<List<ResultRow>> edit) {
+        edit.accept(events.get(findIndex(type)).rows());
+    }
+
+    private List<Violation> findViolations() {
+        SubscriberLog subscriber = new SubscriberLog(query, "r01", "r01");
+        events.forEach(subscriber::addObservation);
+        List<Long> sendTimes = IntStream.rangeClosed(1, TICK_COUNT)
+                .mapToObj(tick -> tick * Workload.TICK_DURATION)
+                .toList();
+        List<History.Replica> replicas = List.of(
+                new History.Replica(query, 0, 0, "r01-n01", "r01"), new History.Replica(query, 0, 0, "r02-n01", "r02"));
+        History history = new History(WORKLOAD, sendTimes, 0, List.of(fault), replicas, List.of(subscriber));
+        return new HistoryReport(history, List.of()).listViolations();
+    }
+
+    private void assertViolation(Promise promise, String expectedText) {
+        assertThat(findViolations())
+                .anyMatch(violation ->
+                        violation.promise() == promise && violation.evidence().contains(expectedText));
+    }
+}
