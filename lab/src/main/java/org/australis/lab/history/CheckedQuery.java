@@ -48,6 +48,8 @@ enum CheckedQuery {
     /** No result row depends on input that is more than this before its result time, except for a long session. */
     static final long LOOKBACK = SECOND;
 
+    private static final String NAME_SUFFIX = "_query";
+
     /** What the columns of a result row mean. */
     enum Shape {
         /** An item, and the ids of input rows. */
@@ -88,8 +90,12 @@ enum CheckedQuery {
         return script.toString();
     }
 
+    static CheckedQuery parseName(String name) {
+        return valueOf(name.replace(NAME_SUFFIX, "").toUpperCase(Locale.ROOT));
+    }
+
     String getName() {
-        return name().toLowerCase(Locale.ROOT) + "_query";
+        return name().toLowerCase(Locale.ROOT) + NAME_SUFFIX;
     }
 
     Shape getShape() {

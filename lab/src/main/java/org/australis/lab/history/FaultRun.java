@@ -155,17 +155,33 @@ public final class FaultRun {
         }
     }
 
+    /** Reads the placement from a status to which every node has contributed its replicas. */
     private List<History.Replica> listReplicas(LocalCluster cluster) {
         List<History.Replica> replicas = new ArrayList<>();
-        for (CheckedQuery query : CheckedQuery.values()) {
-            ClusterStatus status = clients.getFirst().getStatus(query.getName());
-            for (ClusterStatus.FragmentStatus fragment :
-                    status.queries().getFirst().fragments()) {
-                String region = cluster.getConfig().getNode(fragment.node()).region();
-                replicas.add(
-                        new History.Replica(query, fragment.stage(), fragment.partition(), fragment.node(), region));
-            }
-        }
+        Polling.waitUntil(
+                () -> {
+                    ClusterStatus status = clients.getFirst().getStatus();
+                    replicas.clear();
+                    for (ClusterStatus.QueryStatus query : status.queries()) {
+                        query.fragments()
+                                .forEach(fragment -> replicas.add(new History.Replica(
+                                        CheckedQuery.parseName(query.name()),
+                                        fragment.stage(),
+                                        fragment.partition(),
+                                        fragment.node(),
+                                        cluster.getConfig()
+                                                .getNode(fragment.node())
+                                                .region())));
+                    }
+                    return status.nodes().stream().allMatch(ClusterStatus.NodeStatus::ready)
+                            && replicas.stream()
+                                            .map(History.Replica::query)
+                                            .distinct()
+                                            .count()
+                                    == CheckedQuery.values().length;
+                },
+                END_TIMEOUT,
+                () -> "the status does not list the replicas of every node and query");
         return replicas;
     }
 }

@@ -61,8 +61,7 @@ public final class HistoryReport {
                         .sum() + " reachable rows: "
                 + formatMaximum(TimingChecker.Result::maxLatency) + "; worst correction time: "
                 + formatMaximum(TimingChecker.Result::maxCorrectionTime));
-        lines.add("worst delay of the load generator, which shows a shortage of CPU: "
-                + Workload.formatElapsed(history.computeMaxSendDelay()));
+        lines.add("worst delay of the load generator: " + Workload.formatElapsed(history.computeMaxSendDelay()));
         for (Violation.Promise promise : Violation.Promise.values()) {
             List<Violation> matches = violations.stream()
                     .filter(violation -> violation.promise() == promise)

@@ -15,7 +15,6 @@ import java.util.concurrent.TimeoutException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
-import org.australis.lab.history.Observation.Type;
 
 /** Reads a query's events over HTTP, and resumes at a random node after a few seconds or after any error. */
 final class HttpSubscriber {
@@ -39,7 +38,7 @@ final class HttpSubscriber {
     void readEvents() throws InterruptedException {
         while (!log.hasEnded()) {
             ClusterConfig.Node node = nodes.get(random.nextInt(nodes.size()));
-            log.addObservation(Observation.createNote(clock.readElapsed(), Type.RECONNECTION, node.name()));
+            log.addObservation(Observation.createNote(clock.readElapsed(), Observation.Type.RECONNECTION, node.name()));
             readConnection(node);
             Thread.sleep(RETRY_DELAY_MILLIS);
         }
@@ -84,7 +83,7 @@ final class HttpSubscriber {
                 .toList();
         return new Observation(
                 elapsed,
-                Type.valueOf(event.path("type").asText().toUpperCase(Locale.ROOT)),
+                Observation.Type.valueOf(event.path("type").asText().toUpperCase(Locale.ROOT)),
                 event.hasNonNull("from") ? parseValue(event.path("from")) : Timestamps.BEGINNING,
                 event.hasNonNull("to") ? parseValue(event.path("to")) : Timestamps.END,
                 rows,
@@ -119,10 +118,11 @@ final class HttpSubscriber {
                 if (!event.path("type").asText().equals("error")) {
                     log.addObservation(parseEvent(event));
                 } else if (!event.path("code").asText().equals("unavailable")) {
-                    log.addObservation(Observation.createNote(clock.readElapsed(), Type.FAILURE, line));
+                    log.addObservation(Observation.createNote(clock.readElapsed(), Observation.Type.FAILURE, line));
                 }
             } catch (IOException | RuntimeException exception) {
-                log.addObservation(Observation.createNote(clock.readElapsed(), Type.FAILURE, exception.toString()));
+                log.addObservation(
+                        Observation.createNote(clock.readElapsed(), Observation.Type.FAILURE, exception.toString()));
             }
         }
 

@@ -8,7 +8,6 @@ import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
-import org.australis.lab.history.Observation.Type;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 
@@ -20,21 +19,33 @@ record RecordingListener(SubscriberLog log, RunClock clock) implements QueryList
         log.addObservation(
                 switch (event) {
                     case QueryEvent.Stable(long from, long to, Batch rows) ->
-                        new Observation(elapsed, Type.STABLE, from, to, convertRows(rows), List.of(), "");
+                        new Observation(elapsed, Observation.Type.STABLE, from, to, convertRows(rows), List.of(), "");
                     case QueryEvent.Tentative(long from, long to, Batch rows, List<MissingInput> missing) ->
                         new Observation(
-                                elapsed, Type.TENTATIVE, from, to, convertRows(rows), convertMissing(missing), "");
+                                elapsed,
+                                Observation.Type.TENTATIVE,
+                                from,
+                                to,
+                                convertRows(rows),
+                                convertMissing(missing),
+                                "");
                     case QueryEvent.Undo(long from, long to) ->
-                        new Observation(elapsed, Type.UNDO, from, to, List.of(), List.of(), "");
+                        new Observation(elapsed, Observation.Type.UNDO, from, to, List.of(), List.of(), "");
                     case QueryEvent.Status(FeedState state, List<MissingInput> missing) ->
                         new Observation(
-                                elapsed, Type.STATUS, 0, 0, List.of(), convertMissing(missing), formatName(state));
+                                elapsed,
+                                Observation.Type.STATUS,
+                                0,
+                                0,
+                                List.of(),
+                                convertMissing(missing),
+                                formatName(state));
                 });
     }
 
     @Override
     public void onFailure(AustralisException error) {
-        log.addObservation(Observation.createNote(clock.readElapsed(), Type.FAILURE, error.toString()));
+        log.addObservation(Observation.createNote(clock.readElapsed(), Observation.Type.FAILURE, error.toString()));
     }
 
     private static List<ResultRow> convertRows(Batch batch) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
-import org.australis.lab.history.Observation.Type;
 import org.australis.lab.history.Violation.Promise;
 
 /** Checks the time bounds for a subscriber that stays in one region. */
@@ -123,7 +122,8 @@ final class TimingChecker {
 
     private void checkCorrection(Fault fault) {
         long correctionTime = events.stream()
-                .filter(event -> event.type() == Type.STABLE && event.to() >= Workload.START_TIME + fault.end())
+                .filter(event ->
+                        event.type() == Observation.Type.STABLE && event.to() >= Workload.START_TIME + fault.end())
                 .mapToLong(event -> event.elapsed() - fault.end())
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
@@ -181,9 +181,9 @@ final class TimingChecker {
             if (event.elapsed() >= to) {
                 return;
             }
-            if (event.type() == Type.STATUS) {
+            if (event.type() == Observation.Type.STATUS) {
                 state = event.state();
-            } else if (event.type() == Type.TENTATIVE && state.equals("stable")) {
+            } else if (event.type() == Observation.Type.TENTATIVE && state.equals("stable")) {
                 state = "tentative";
             }
         }

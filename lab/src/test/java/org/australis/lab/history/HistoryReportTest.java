@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
-import org.australis.lab.history.Observation.Type;
 import org.australis.lab.history.Violation.Promise;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,26 +41,26 @@ class HistoryReportTest {
         query = checkedQuery;
         events = createEvents();
         assertThat(events)
-                .anyMatch(
-                        event -> event.type() == Type.TENTATIVE && !event.rows().isEmpty());
+                .anyMatch(event -> event.type() == Observation.Type.TENTATIVE
+                        && !event.rows().isEmpty());
         assertThat(findViolations()).isEmpty();
     }
 
     @Test
     void lostStableRowIsFound() {
-        editRows(Type.STABLE, List::removeLast);
+        editRows(Observation.Type.STABLE, List::removeLast);
         assertViolation(Promise.STABLE_OUTPUT, "is no row");
     }
 
     @Test
     void repeatedStableRowIsFound() {
-        editRows(Type.STABLE, rows -> rows.add(rows.getLast()));
+        editRows(Observation.Type.STABLE, rows -> rows.add(rows.getLast()));
         assertViolation(Promise.STABLE_OUTPUT, "expected no row");
     }
 
     @Test
     void reorderedStableRowsAreFound() {
-        editRows(Type.STABLE, rows -> Collections.swap(rows, 0, 1));
+        editRows(Observation.Type.STABLE, rows -> Collections.swap(rows, 0, 1));
         assertViolation(Promise.STABLE_OUTPUT, "row 0 is");
     }
 
@@ -79,19 +78,21 @@ class HistoryReportTest {
 
     @Test
     void retractedStableSpanIsFound() {
-        events.add(3, createSpan(Type.UNDO, 1, 3 * SECOND, List.of()));
+        events.add(3, createSpan(Observation.Type.UNDO, 1, 3 * SECOND, List.of()));
         assertViolation(Promise.STABLE_OUTPUT, "retracts");
     }
 
     @Test
     void omittedUndoIsFound() {
-        events.removeIf(event -> event.type() == Type.UNDO);
+        events.removeIf(event -> event.type() == Observation.Type.UNDO);
         assertViolation(Promise.UNDO_PROTOCOL, "has not been undone");
     }
 
     @Test
     void undoWithoutReplacementIsFound() {
-        events.add(findIndex(Type.TENTATIVE) + 1, createSpan(Type.UNDO, SPLIT_SECOND, 6 * SECOND, List.of()));
+        events.add(
+                findIndex(Observation.Type.TENTATIVE) + 1,
+                createSpan(Observation.Type.UNDO, SPLIT_SECOND, 6 * SECOND, List.of()));
         assertViolation(Promise.UNDO_PROTOCOL, "has not been replaced");
     }
 
@@ -102,7 +103,7 @@ class HistoryReportTest {
     void inventedTentativeRowIsFound(CheckedQuery checkedQuery) {
         query = checkedQuery;
         events = createEvents();
-        editRows(Type.TENTATIVE, rows -> {
+        editRows(Observation.Type.TENTATIVE, rows -> {
             List<Long> values = new ArrayList<>(rows.getFirst().values());
             values.set(2, values.get(2) + 1);
             rows.add(new ResultRow(rows.getFirst().time(), values));
@@ -112,7 +113,7 @@ class HistoryReportTest {
 
     @Test
     void repeatedTentativeRowIsFound() {
-        editRows(Type.TENTATIVE, rows -> rows.add(rows.getFirst()));
+        editRows(Observation.Type.TENTATIVE, rows -> rows.add(rows.getFirst()));
         assertViolation(Promise.TENTATIVE_TRUTH, "gives 2 of");
     }
 
@@ -126,7 +127,7 @@ class HistoryReportTest {
 
     @Test
     void reachableRowThatWaitsForTheCorrectionIsFound() {
-        editRows(Type.TENTATIVE, List::clear);
+        editRows(Observation.Type.TENTATIVE, List::clear);
         assertViolation(Promise.FRESHNESS, "arrived after");
     }
 
@@ -146,7 +147,7 @@ class HistoryReportTest {
 
     @Test
     void unreportedSplitIsFound() {
-        events.removeIf(event -> event.type() == Type.TENTATIVE || event.type() == Type.STATUS);
+        events.removeIf(event -> event.type() == Observation.Type.TENTATIVE || event.type() == Observation.Type.STATUS);
         assertViolation(Promise.STATUS, "input was cut off");
     }
 
@@ -169,36 +170,40 @@ class HistoryReportTest {
             long elapsed = (second + 1) * SECOND;
             if (second == HEAL_SECOND) {
                 for (int corrected = SPLIT_SECOND; corrected < HEAL_SECOND; corrected++) {
-                    result.add(createSpan(Type.UNDO, corrected, elapsed, List.of()));
-                    result.add(createResult(Type.STABLE, corrected, elapsed, whole));
+                    result.add(createSpan(Observation.Type.UNDO, corrected, elapsed, List.of()));
+                    result.add(createResult(Observation.Type.STABLE, corrected, elapsed, whole));
                 }
-                result.add(Observation.createNote(elapsed, Type.STATUS, "stable"));
+                result.add(Observation.createNote(elapsed, Observation.Type.STATUS, "stable"));
             }
             boolean isSplit = second >= SPLIT_SECOND && second < HEAL_SECOND;
-            result.add(
-                    createResult(isSplit ? Type.TENTATIVE : Type.STABLE, second, elapsed, isSplit ? partial : whole));
+            result.add(createResult(
+                    isSplit ? Observation.Type.TENTATIVE : Observation.Type.STABLE,
+                    second,
+                    elapsed,
+                    isSplit ? partial : whole));
         }
         return result;
     }
 
-    private static Observation createResult(Type type, int second, long elapsed, QueryOracle oracle) {
+    private static Observation createResult(Observation.Type type, int second, long elapsed, QueryOracle oracle) {
         Observation span = createSpan(type, second, elapsed, new ArrayList<>());
         oracle.listExpectedRows(span.from(), span.to())
                 .forEach(expected -> span.rows().add(expected.row()));
         return span;
     }
 
-    private static Observation createSpan(Type type, int second, long elapsed, List<ResultRow> rows) {
+    private static Observation createSpan(Observation.Type type, int second, long elapsed, List<ResultRow> rows) {
         long from = second == 0 ? Timestamps.BEGINNING : Workload.START_TIME + second * SECOND;
         long to = second == SECOND_COUNT - 1 ? Timestamps.END : Workload.START_TIME + (second + 1) * SECOND;
-        return new Observation(elapsed, type, from, to, rows, type == Type.TENTATIVE ? MISSING : List.of(), "");
+        return new Observation(
+                elapsed, type, from, to, rows, type == Observation.Type.TENTATIVE ? MISSING : List.of(), "");
     }
 
-    private int findIndex(Type type) {
+    private int findIndex(Observation.Type type) {
         return events.stream().map(Observation::type).toList().indexOf(type);
     }
 
-    private void editRows(Type type, Consumer<List<ResultRow>> edit) {
+    private void editRows(Observation.Type type, Consumer<List<ResultRow>> edit) {
         edit.accept(events.get(findIndex(type)).rows());
     }
 
