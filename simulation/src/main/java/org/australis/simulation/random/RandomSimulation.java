@@ -26,10 +26,17 @@ public final class RandomSimulation {
     private final SimulatedWorld world;
     private final SplittableRandom random;
     private final List<FaultKind> faultKinds;
+    private final long retentionNanos;
     private final List<String> script = new ArrayList<>();
 
     /** Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults. */
     public RandomSimulation(long seed, List<FaultKind> faultKinds) {
+        this(seed, faultKinds, Timestamps.END);
+    }
+
+    /** With a finite {@code retentionNanos}, the ingest logs are trimmed while the faults run. */
+    public RandomSimulation(long seed, List<FaultKind> faultKinds, long retentionNanos) {
+        this.retentionNanos = retentionNanos;
         world = new SimulatedWorld(seed);
         random = world.createRandom();
         this.faultKinds = faultKinds;
@@ -53,7 +60,8 @@ public final class RandomSimulation {
                     .mapToObj(this::drawQuery)
                     .toList();
             int lateSiteCount = random.nextInt(3) == 0 ? random.nextInt(1, Math.min(4, topology.getSiteCount())) : 0;
-            Simulation simulation = new Simulation(world, topology, queries, topology.getSiteCount() - lateSiteCount);
+            Simulation simulation =
+                    new Simulation(world, topology, queries, topology.getSiteCount() - lateSiteCount, retentionNanos);
             if (lateSiteCount > 0) {
                 world.schedule(random.nextInt(15_000) * MILLISECOND, () -> {
                     script.add(String.format(

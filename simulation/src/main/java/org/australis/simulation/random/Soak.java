@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.slf4j.LoggerFactory;
 
 /** Runs a range of random simulations on all cores: {@code Soak FIRST_SEED SEED_COUNT [FAULT_KIND ...]}. */
@@ -22,10 +24,12 @@ public final class Soak {
         List<FaultKind> faultKinds = arguments.length == 2
                 ? List.of(FaultKind.values())
                 : Arrays.stream(arguments).skip(2).map(FaultKind::valueOf).toList();
+        String retention = System.getProperty("australis.simulation.retention");
+        long retentionNanos = retention == null ? Timestamps.END : Durations.parseDuration(retention);
         AtomicInteger failureCount = new AtomicInteger();
         AtomicLong traceHash = new AtomicLong();
         LongStream.range(firstSeed, firstSeed + seedCount).parallel().forEach(seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, faultKinds);
+            RandomSimulation simulation = new RandomSimulation(seed, faultKinds, retentionNanos);
             try {
                 simulation.run();
             } catch (AssertionError failure) {
