@@ -51,6 +51,14 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
     NodeProcessOptions processOptions = new NodeProcessOptions();
 
     @Option(
+            names = "--ramp",
+            paramLabel = "DURATION",
+            converter = Converters.SecondsConverter.class,
+            description =
+                    "How long the rate rises before the warm-up, while the JVMs compile. Its latencies count. Default: 40s.")
+    Duration ramp = Duration.ofSeconds(40);
+
+    @Option(
             names = "--warmup",
             paramLabel = "DURATION",
             converter = Converters.SecondsConverter.class,
@@ -130,8 +138,9 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
     }
 
     private RunOptions createRunOptions() {
-        if (unmeasuredDuration.compareTo(warmup) > 0) {
-            throw AustralisException.invalid("--measure-after is longer than --warmup, so it would hide the fault");
+        if (unmeasuredDuration.compareTo(ramp.plus(warmup)) > 0) {
+            throw AustralisException.invalid(
+                    "--measure-after is longer than --ramp and --warmup, so it would hide the fault");
         }
         Scenario scenario = Scenario.parseName(scenarioName);
         return new RunOptions(
@@ -140,6 +149,7 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 workload.rate,
                 processOptions.createClusterOptions(workload.regionCount, nodesPerRegion, WanProfile.RING),
                 workload.listQueries(),
+                ramp,
                 warmup,
                 faultDuration != null ? faultDuration : scenario.getDefaultFaultDuration(),
                 restartNodes,

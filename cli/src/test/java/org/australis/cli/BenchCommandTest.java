@@ -35,8 +35,9 @@ class BenchCommandTest {
     /** Latency depends on the load of the machine, so the test requires the gate and a matching exit code only. */
     @Test
     void passesTheGateAcrossASplitAndWritesTheReport() throws Exception {
-        int exitCode = runBenchmark("--scenario region-split --regions 3 --nodes-per-region 2 --rate 3000 --warmup 4"
-                + " --fault-duration 6 --recovery-timeout 60 --queries _00 --jvm-option=-XX:TieredStopAtLevel=1");
+        int exitCode = runBenchmark(
+                "--scenario region-split --regions 3 --nodes-per-region 2 --rate 3000 --ramp 0 --warmup 4"
+                        + " --fault-duration 6 --recovery-timeout 60 --queries _00 --jvm-option=-XX:TieredStopAtLevel=1");
 
         assertThat(directory.resolve("report.json")).as(output::toString).exists();
         JsonNode report = Json.MAPPER.readTree(directory.resolve("report.json").toFile());
@@ -68,7 +69,7 @@ class BenchCommandTest {
                         "--queries no_such_query",
                         "--scenario storm --regions 1",
                         "--restart-nodes r01-n01",
-                        "--warmup 5 --measure-after 6"))
+                        "--ramp 0 --warmup 5 --measure-after 6"))
                 .allMatch(arguments -> runBenchmark(arguments) == 1);
         assertThat(output.toString())
                 .containsSubsequence(
@@ -76,7 +77,7 @@ class BenchCommandTest {
                         "matches 'no_such_query'",
                         "needs at least 2 regions",
                         "instead of restarts",
-                        "longer than --warmup");
+                        "longer than --ramp and --warmup");
         assertThat(directory).isEmptyDirectory();
     }
 }

@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * background while the tentative lane keeps answering, until the stable lane has caught up.
  */
 public final class Fragment {
-    private static final long REVISION_INTERVAL_NANOS = 50 * Timestamps.MILLISECOND;
-    /** After a revision, the next waits this many times as long as it took. That bounds their share of a busy node. */
-    private static final int REVISION_PAUSE_FACTOR = 4;
+    /** Covers the time that a consumer takes to reconnect after healing. It fetches older output as backlog. */
+    private static final long INITIAL_HISTORY_NANOS = 2 * Timestamps.SECOND;
 
-    private static final long MAX_REVISION_PAUSE_NANOS = 2 * Timestamps.SECOND;
     private static final long BLOCKED_NANOS = Timestamps.SECOND;
+    /** If all input is arriving, a stable lane that stands still is usually waiting for a backlog that is about to commit. */
+    private static final long BLOCKED_WITH_ALL_INPUT_NANOS = 8 * Timestamps.SECOND;
 
     /** Receives a fragment's results. */
     public interface Output {
@@ -60,12 +60,12 @@ public final class Fragment {
     private final Backlog backlog;
     private final Output output;
     private final Reviser reviser;
+    private final RevisionPacer pacer;
     private final SUnion.Listener listener = new UnionListener();
     private Lane stableLane;
     private @Nullable Lane tentativeLane;
     private long lastStableAdvanceNanos;
-    private long revisionStartNanos;
-    private long nextRevisionNanos;
+    private long minLiveFrom = Timestamps.BEGINNING;
     private boolean foregroundScheduled;
     private boolean backgroundScheduled;
     private boolean revisionCheckScheduled;
@@ -87,10 +87,15 @@ public final class Fragment {
         timeline = union.getTimeline();
         lateness = new LatenessDetector(environment.clock(), timeline);
         reviser = new Reviser(program);
+        pacer = new RevisionPacer(timeline.getDeadlineNanos());
         lastStableAdvanceNanos = environment.clock().monotonicNanos();
     }
 
     public void start() {
+        if (backlog == Backlog.SKIP && stableLane.getOutputFrontier() < timeline.getLiveFrom()) {
+            minLiveFrom = timeline.findLastSentBy(
+                    Timestamps.BEGINNING, environment.clock().monotonicNanos() - INITIAL_HISTORY_NANOS);
+        }
         union.addListener(listener);
         listener.onFrontierChange();
     }
@@ -100,7 +105,7 @@ public final class Fragment {
         if (tentativeLane == null) {
             return FeedState.STABLE;
         }
-        return isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING;
+        return isStableLaneBlocked(BLOCKED_NANOS) ? FeedState.TENTATIVE : FeedState.CORRECTING;
     }
 
     /** Returns the time before which no lane reads input. */
@@ -130,13 +135,23 @@ public final class Fragment {
         public void onInputChange(Span span, boolean isLive) {
             if (tentativeLane != null && span.from() < tentativeLane.getOutputFrontier()) {
                 reviser.recordChange(span.from(), Math.min(span.to(), tentativeLane.getOutputFrontier()), isLive);
+                if (isLive) {
+                    pacer.recordLiveChange(environment.clock().monotonicNanos());
+                }
                 scheduleRevisionCheck();
             }
         }
     }
 
     private void skipBacklog() {
-        long frontier = Math.min(union.getStableFrontier(), timeline.getLiveFrom());
+        long stableFrontier = union.getStableFrontier();
+        long overdueFrontier = timeline.getOverdueFrontier();
+        // Once the input is stable and current again, a lane that followed it through the recent history would end
+        // last.
+        boolean hasRecovered = tentativeLane != null
+                && stableLane.getOutputFrontier() < overdueFrontier
+                && stableFrontier >= overdueFrontier;
+        long frontier = hasRecovered ? stableFrontier : Math.min(stableFrontier, getLiveFrom());
         if (frontier > stableLane.getOutputFrontier()) {
             stableLane = Lane.createEmpty(program, frontier);
             onStableAdvance();
@@ -152,12 +167,15 @@ public final class Fragment {
             if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
                 return Work.TENTATIVE;
             }
+            if (backlog == Backlog.SKIP && canStepStableLane()) {
+                return Work.STABLE;
+            }
             Reviser.Revision revision = reviser.getRevision();
             return revision != null && revision.isLive() ? Work.REVISION : null;
         }
         // A tentative lane that could skip no input would only repeat the stable lane's work.
         boolean isCurrent = program.findWarmUpStart(findLiveStart()) <= stableFrontier;
-        if (canStepStableLane() && (stableFrontier >= timeline.getLiveFrom() || (isLate && isCurrent))) {
+        if (canStepStableLane() && (stableFrontier >= getLiveFrom() || (isLate && isCurrent))) {
             return Work.STABLE;
         }
         return isLate && union.getTentativeFrontier() > stableFrontier ? Work.FORK : null;
@@ -197,8 +215,7 @@ public final class Fragment {
             switch (work) {
                 case STABLE -> stepStableLane();
                 case FORK -> forkTentativeLane();
-                case TENTATIVE ->
-                    stepLane(Objects.requireNonNull(tentativeLane), union.getTentativeFrontier(), Timestamps.BEGINNING);
+                case TENTATIVE -> stepTentativeLane();
                 case REVISION -> stepRevision();
                 case null -> {}
             }
@@ -213,19 +230,33 @@ public final class Fragment {
         return union.getStableFrontier() > stableLane.getOutputFrontier();
     }
 
-    private boolean isStableLaneBlocked() {
+    private boolean isStableLaneBlocked(long durationNanos) {
         return !canStepStableLane()
                 && !union.isReceivingBacklog()
-                && environment.clock().monotonicNanos() - lastStableAdvanceNanos > BLOCKED_NANOS;
+                && environment.clock().monotonicNanos() - lastStableAdvanceNanos > durationNanos;
+    }
+
+    private long getLiveFrom() {
+        return Math.max(timeline.getLiveFrom(), minLiveFrom);
     }
 
     private long findLiveStart() {
-        return Math.min(timeline.getLiveFrom(), union.getTentativeFrontier());
+        return Math.min(getLiveFrom(), union.getTentativeFrontier());
     }
 
     private void stepStableLane() {
         stepLane(stableLane, union.getStableFrontier(), union.getStableFrontier());
         onStableAdvance();
+    }
+
+    private void stepTentativeLane() {
+        Lane lane = Objects.requireNonNull(tentativeLane);
+        boolean lackedInput = lane.lacksCurrentInput();
+        stepLane(lane, union.getTentativeFrontier(), Timestamps.BEGINNING);
+        if (lackedInput && !lane.lacksCurrentInput()) {
+            // The stable lane's wait for the backlog begins now.
+            lastStableAdvanceNanos = environment.clock().monotonicNanos();
+        }
     }
 
     private void onStableAdvance() {
@@ -240,8 +271,10 @@ public final class Fragment {
         long stableFrontier = stableLane.getOutputFrontier();
         long outputFrom = Math.max(stableFrontier, findLiveStart());
         tentativeLane = stableLane.branch(outputFrom);
-        reviser.recordChange(stableFrontier, outputFrom, false);
-        scheduleRevisionCheck();
+        if (backlog == Backlog.PROCESS) {
+            reviser.recordChange(stableFrontier, outputFrom, false);
+            scheduleRevisionCheck();
+        }
     }
 
     private void stepLane(Lane lane, long limit, long stableFrontier) {
@@ -263,27 +296,30 @@ public final class Fragment {
             tentativeLane = lane.getOutputFrontier() == liveEdge ? lane : tentativeLane;
             reviser.finishRevision();
             if (revision.isLive()) {
-                long now = environment.clock().monotonicNanos();
-                nextRevisionNanos =
-                        now + Math.min(REVISION_PAUSE_FACTOR * (now - revisionStartNanos), MAX_REVISION_PAUSE_NANOS);
+                pacer.recordLiveRevisionEnd(environment.clock().monotonicNanos());
             }
         }
         scheduleRevisionCheck();
     }
 
-    /** Coalesces the changes of a short interval into one revision. */
     private void scheduleRevisionCheck() {
         if (revisionCheckScheduled || !reviser.hasPendingChanges()) {
             return;
         }
         revisionCheckScheduled = true;
-        environment.scheduler().schedule(REVISION_INTERVAL_NANOS, () -> {
+        environment.scheduler().schedule(RevisionPacer.CHECK_INTERVAL_NANOS, () -> {
             revisionCheckScheduled = false;
             if (!closed) {
                 long now = environment.clock().monotonicNanos();
-                if (now >= nextRevisionNanos
-                        && reviser.startRevision(stableLane, union.getStableFrontier(), isStableLaneBlocked())) {
-                    revisionStartNanos = now;
+                if (pacer.allowsRevision(now)
+                        && reviser.startRevision(
+                                stableLane,
+                                union.getStableFrontier(),
+                                isStableLaneBlocked(
+                                        tentativeLane != null && tentativeLane.lacksCurrentInput()
+                                                ? BLOCKED_NANOS
+                                                : BLOCKED_WITH_ALL_INPUT_NANOS))) {
+                    pacer.recordStart(now);
                 }
                 scheduleRevisionCheck();
                 scheduleWork();

@@ -11,28 +11,32 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.Pipeline;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
 
 /** One instance of a fragment's operators with a cursor. Output before {@code outputFrom} only warms up its state. */
 public final class Lane {
-    private static final int STEP_ROW_COUNT = 8192;
+    private static final int STEP_ROW_COUNT = 16_384;
 
     private record PortBatch(int port, Batch rows) {}
 
     private final FragmentProgram program;
-    private final Pipeline pipeline;
+    /** Null until an empty lane needs it. A scan that skips backlog discards many lanes unused. */
+    private @Nullable Pipeline pipeline;
+
     /** The end of the last span from which each input was absent. It affects output for one lookback beyond that. */
     private final Map<MissingInput, Long> absentUntil = new LinkedHashMap<>();
 
     private final long outputFrom;
     private long cursor;
     private boolean interrupted;
+    private boolean lacksCurrentInput;
 
     /** Continues a pipeline that has been advanced to {@code cursor}. */
     public Lane(FragmentProgram program, Pipeline pipeline, long cursor) {
         this(program, pipeline, cursor, cursor);
     }
 
-    private Lane(FragmentProgram program, Pipeline pipeline, long cursor, long outputFrom) {
+    private Lane(FragmentProgram program, @Nullable Pipeline pipeline, long cursor, long outputFrom) {
         this.program = program;
         this.pipeline = pipeline;
         this.cursor = cursor;
@@ -41,17 +45,20 @@ public final class Lane {
 
     /** Creates a lane from empty state, one lookback before {@code outputFrom}. */
     public static Lane createEmpty(FragmentProgram program, long outputFrom) {
-        return new Lane(program, program.factory().create(), program.findWarmUpStart(outputFrom), outputFrom);
+        return new Lane(program, null, program.findWarmUpStart(outputFrom), outputFrom);
     }
 
     /** Creates a lane that emits from a time at or after this lane's output frontier, by the cheaper of fork and warm-up. */
     Lane branch(long newOutputFrom) {
         return program.findWarmUpStart(newOutputFrom) > cursor
                 ? createEmpty(program, newOutputFrom)
-                : new Lane(program, pipeline.fork(), cursor, newOutputFrom);
+                : new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
     }
 
     public Pipeline getPipeline() {
+        if (pipeline == null) {
+            pipeline = program.factory().create();
+        }
         return pipeline;
     }
 
@@ -63,6 +70,11 @@ public final class Lane {
     /** Returns whether a step has thrown, which leaves the pipeline between two boundaries. */
     public boolean isInterrupted() {
         return interrupted;
+    }
+
+    /** Returns whether input was absent from the last step. */
+    boolean lacksCurrentInput() {
+        return lacksCurrentInput;
     }
 
     /** Returns the start of the next bucket that the lane emits. */
@@ -77,28 +89,28 @@ public final class Lane {
      * @return the output, which is absent during warm-up
      */
     Optional<Bucket> step(FragmentInput input, long limit, long stableFrontier) {
-        return prepareStep(input, limit, stableFrontier, STEP_ROW_COUNT).get();
+        return prepareStep(input, limit, stableFrontier).get();
     }
 
     /**
      * Reads the input of a {@link #step} and returns its computation, which may run on another thread. The lane must not
      * be used until that has finished.
      */
-    public Supplier<Optional<Bucket>> prepareStep(
-            FragmentInput input, long limit, long stableFrontier, int maxRowCount) {
+    public Supplier<Optional<Bucket>> prepareStep(FragmentInput input, long limit, long stableFrontier) {
         long from = cursor;
         long stepLimit = from < outputFrom ? outputFrom : limit;
         long rowLimit = input.findStepEnd(
-                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, maxRowCount);
+                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, STEP_ROW_COUNT);
         long to =
                 rowLimit > stableFrontier ? input.findAbsenceChange(from, findAbsenceExpiry(from, rowLimit)) : rowLimit;
         List<PortBatch> batches = new ArrayList<>();
         List<MissingInput> missing = input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
         List<MissingInput> outputMissing = to <= stableFrontier ? List.of() : trackMissing(missing, from, to);
+        Pipeline operators = getPipeline();
         interrupted = true;
         return () -> {
-            batches.forEach(batch -> pipeline.accept(batch.port(), batch.rows()));
-            Batch rows = pipeline.advance(to);
+            batches.forEach(batch -> operators.accept(batch.port(), batch.rows()));
+            Batch rows = operators.advance(to);
             cursor = to;
             interrupted = false;
             return from < outputFrom ? Optional.empty() : Optional.of(new Bucket(from, to, rows, outputMissing));
@@ -119,6 +131,7 @@ public final class Lane {
 
     private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to) {
         List<MissingInput> causes = new ArrayList<>();
+        lacksCurrentInput = MissingInputs.weighAbsentInput(missing) > 0;
         for (MissingInput entry : missing) {
             if (entry.cause() == MissingInput.Cause.ABSENT) {
                 absentUntil.put(entry, to);

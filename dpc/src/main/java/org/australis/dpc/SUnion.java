@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * Fragments that have the same input and deadline share one instance.
  */
 public final class SUnion {
+    /** A frontier that is not on the grid is passed on once it has stood still for this long. */
+    private static final long GRID_FLUSH_NANOS = 300 * Timestamps.MILLISECOND;
+
     /** A fragment that reads through this union. */
     interface Listener {
         void onFrontierChange();
@@ -26,17 +29,25 @@ public final class SUnion {
     private final Environment environment;
     private final FragmentInput input;
     private final OriginTimeline timeline;
+    private final long boundaryGrid;
     private final Set<Listener> listeners = new LinkedHashSet<>();
     private long stableFrontier = Timestamps.BEGINNING;
     private long tentativeFrontier = Timestamps.BEGINNING;
+    private long exactStableFrontier = Timestamps.BEGINNING;
+    private long lastAdvanceNanos;
     private boolean late;
     private boolean refreshScheduled;
     private Scheduler.@Nullable Timer deadlineTimer;
     private long timerNanos = Long.MAX_VALUE;
     private boolean closed;
 
-    /** Creates a union that waits for a channel until other input is {@code deadlineNanos} old. */
-    public SUnion(Environment environment, FragmentInput input, long deadlineNanos) {
+    /**
+     * Creates a union that waits for a channel until other input is {@code deadlineNanos} old.
+     *
+     * @param boundaryGrid frontiers are rounded down to multiples of it while input flows; 1 keeps every boundary
+     */
+    public SUnion(Environment environment, FragmentInput input, long deadlineNanos, long boundaryGrid) {
+        this.boundaryGrid = boundaryGrid;
         this.environment = environment;
         this.input = input;
         timeline = new OriginTimeline(deadlineNanos);
@@ -44,7 +55,9 @@ public final class SUnion {
 
     /** Records that a channel has received a span, which its source sent at {@code originNanos}. */
     public void recordBoundary(long from, long to, long originNanos) {
-        timeline.record(from, to, originNanos);
+        if (roundToGrid(to) > roundToGrid(from)) {
+            timeline.record(roundToGrid(from), roundToGrid(to), originNanos);
+        }
         scheduleRefresh();
     }
 
@@ -89,10 +102,10 @@ public final class SUnion {
 
     /** Returns whether every channel that holds the stable frontier back is about to advance it. */
     boolean isReceivingBacklog() {
-        return input.getStableLimit() > stableFrontier
+        return input.getStableLimit() > exactStableFrontier
                 && input.getChannels().stream()
                         .allMatch(channel ->
-                                channel.getStableFrontier() > stableFrontier || channel.isReceivingBacklog());
+                                channel.getStableFrontier() > exactStableFrontier || channel.isReceivingBacklog());
     }
 
     FragmentInput getInput() {
@@ -117,7 +130,8 @@ public final class SUnion {
         if (closed) {
             return;
         }
-        timeline.advanceClock(environment.clock().monotonicNanos());
+        long now = environment.clock().monotonicNanos();
+        timeline.advanceClock(now);
         long overdueFrontier = timeline.getOverdueFrontier();
         long stable = input.getStableLimit();
         long available = timeline.getLiveFrontier();
@@ -128,6 +142,12 @@ public final class SUnion {
                 available = Math.min(available, live);
             }
         }
+        if (stable > exactStableFrontier) {
+            exactStableFrontier = stable;
+            lastAdvanceNanos = now;
+        }
+        stable = now - lastAdvanceNanos >= GRID_FLUSH_NANOS ? stable : roundToGrid(stable);
+        available = roundToGrid(available);
         boolean nowLate = overdueFrontier > stable;
         boolean changed = stable > stableFrontier || available > tentativeFrontier || nowLate != late;
         stableFrontier = Math.max(stableFrontier, stable);
@@ -139,9 +159,17 @@ public final class SUnion {
         }
     }
 
+    private long roundToGrid(long time) {
+        return boundaryGrid == 1 || time < Timestamps.MIN_ROW_TIME || time == Timestamps.END
+                ? time
+                : time - Math.floorMod(time, boundaryGrid);
+    }
+
     /** A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary. */
     private void armDeadlineTimer() {
-        long deadlineNanos = timeline.findNextDeadline(stableFrontier);
+        long deadlineNanos = Math.min(
+                timeline.findNextDeadline(stableFrontier),
+                exactStableFrontier > stableFrontier ? lastAdvanceNanos + GRID_FLUSH_NANOS : Long.MAX_VALUE);
         if (deadlineNanos >= timerNanos) {
             return;
         }

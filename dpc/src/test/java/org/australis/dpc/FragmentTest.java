@@ -38,7 +38,7 @@ class FragmentTest {
     private final Environment environment = world.addProcess("node", "r01").start();
     private final List<TestChannel> channels =
             List.of(new TestChannel("a"), new TestChannel("b"), new TestChannel("c"));
-    private final SUnion union = new SUnion(environment, new TestInput(), 2 * SECOND);
+    private final SUnion union = new SUnion(environment, new TestInput(), 2 * SECOND, 1);
     private final List<Emission> emissions = new ArrayList<>();
     private Fragment fragment;
     private long now;

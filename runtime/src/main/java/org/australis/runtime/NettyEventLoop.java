@@ -7,6 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
@@ -32,6 +34,12 @@ final class NettyEventLoop implements Scheduler {
     /** A saturated loop runs one background slice in this period. */
     private static final long BACKGROUND_PERIOD_NANOS = 20 * SLICE_NANOS;
 
+    /**
+     * A loop that has run out of work polls again no sooner than this after its last poll. A wake-up costs more than
+     * many messages, and the messages of one turn share their frames.
+     */
+    private static final long MIN_WAKE_UP_INTERVAL_NANOS = 5 * SLICE_NANOS;
+
     private static final long MAX_WAIT_NANOS = 60 * Timestamps.SECOND;
     private static final int OFFLOAD_THREAD_COUNT =
             Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
@@ -49,6 +57,8 @@ final class NettyEventLoop implements Scheduler {
     private final OrderedTasks timers = new OrderedTasks();
     private final OrderedTasks backgroundTasks = new OrderedTasks();
     private long lastBackgroundNanos;
+    private long lastWakeUpNanos;
+    private final AtomicInteger offloadedCount = new AtomicInteger();
     private volatile boolean stopRequested;
     private volatile @Nullable Throwable failure;
 
@@ -146,6 +156,7 @@ final class NettyEventLoop implements Scheduler {
     @Override
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        offloadedCount.incrementAndGet();
         offloadPool.execute(() -> {
             try {
                 T value = work.get();
@@ -154,6 +165,8 @@ final class NettyEventLoop implements Scheduler {
                 fail(error);
             } catch (RuntimeException | Error error) {
                 post(() -> result.completeExceptionally(error));
+            } finally {
+                offloadedCount.decrementAndGet();
             }
         });
         return result;
@@ -193,12 +206,20 @@ final class NettyEventLoop implements Scheduler {
             ioLoop.runNonBlockingTasks(0);
             return;
         }
+        if (!tasks.isEmpty() || !computations.isEmpty() || !backgroundTasks.isEmpty()) {
+            ioLoop.runNow();
+            return;
+        }
+        if (offloadedCount.get() == 0) {
+            LockSupport.parkNanos(lastWakeUpNanos + MIN_WAKE_UP_INTERVAL_NANOS - clock.monotonicNanos());
+        }
         long waitNanos = Math.min(timers.getFirstKey() - clock.monotonicNanos(), MAX_WAIT_NANOS);
-        if (waitNanos <= 0 || !tasks.isEmpty() || !computations.isEmpty() || !backgroundTasks.isEmpty()) {
+        if (waitNanos <= 0) {
             ioLoop.runNow();
         } else {
             ioLoop.run(waitNanos);
         }
+        lastWakeUpNanos = clock.monotonicNanos();
     }
 
     private void runTurn() {

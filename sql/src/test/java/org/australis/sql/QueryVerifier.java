@@ -23,7 +23,6 @@ import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.explain.PlanDescriber;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.statement.Placement;
-import org.australis.sql.time.TimeBounds;
 
 /** Checks a query's rows against DuckDB, and its result times and lookbacks, under every placement and parallelism. */
 final class QueryVerifier implements AutoCloseable {
@@ -162,7 +161,7 @@ final class QueryVerifier implements AutoCloseable {
                 || partial.phase() != PlanNode.WindowAggregate.Phase.PARTIAL) {
             return RowHash.computeDigest(output);
         }
-        long pane = TimeBounds.computeGcd(partial.slide(), partial.size());
+        long pane = Timestamps.computeGcd(partial.slide(), partial.size());
         PlanNode merge = new PlanNode.WindowAggregate(
                 new PlanNode.Input(0, partial.schema()),
                 PlanNode.WindowAggregate.Phase.FINAL,

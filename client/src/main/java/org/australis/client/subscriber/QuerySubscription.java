@@ -198,7 +198,7 @@ public final class QuerySubscription {
     private void pollReceiver(AdminMethods.QueryDescription description, Feed currentFeed) {
         FeedReceiver current = receiver != null ? receiver : connect(description, currentFeed);
         receiver = current;
-        current.poll(false);
+        current.poll(false, 0);
         long frontier = currentFeed.getStableFrontier();
         updateStall();
         deliverEvents();

@@ -10,6 +10,11 @@ interface FeedProvider {
     interface Transfer {
         /** Starts or continues sending while the session has credit. */
         void onWritable();
+
+        /** Returns whether this finished transfer takes over the session's next fetch. */
+        default boolean tryContinue(Span span) {
+            return false;
+        }
     }
 
     LiveBroadcaster getBroadcaster(int output);

@@ -14,6 +14,7 @@ final class FeedSessionHandler implements SessionHandler {
     private final FragmentHost host;
     private FeedProvider.@Nullable Transfer transfer;
     private @Nullable FeedId subscribedFeed;
+    private @Nullable FeedId fetchedFeed;
     private @Nullable LiveBroadcaster broadcaster;
 
     FeedSessionHandler(FragmentHost host) {
@@ -40,8 +41,11 @@ final class FeedSessionHandler implements SessionHandler {
                     session.close();
                     return;
                 }
-                transfer = provider.createTransfer(
-                        session, request.feed().consumerPartition(), new Span(request.from(), request.to()));
+                Span span = new Span(request.from(), request.to());
+                if (transfer == null || !request.feed().equals(fetchedFeed) || !transfer.tryContinue(span)) {
+                    transfer = provider.createTransfer(session, request.feed().consumerPartition(), span);
+                }
+                fetchedFeed = request.feed();
                 transfer.onWritable();
             }
             case FeedRequest.Checkpoint request -> {

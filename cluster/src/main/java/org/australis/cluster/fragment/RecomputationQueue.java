@@ -1,55 +1,141 @@
 package org.australis.cluster.fragment;
 
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.core.batch.Batch;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.dpc.FragmentInput;
 import org.australis.protocol.admin.Futures;
+import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the steps of {@link ScanRecomputation}s outside the event loop, so a redo uses idle cores. The step that is
- * earliest in event time runs first, which keeps the recomputations together and lets them share decoded input.
+ * earliest in event time runs first, and one that needs a new block of input waits until the others have reached it. So
+ * the recomputations move through the log together, and each block is read and decoded once.
  */
 final class RecomputationQueue {
-    private static final int MAX_RUNNING_COUNT = 12;
+    /** Large enough that the hand-over between threads and the message cost little. */
+    private static final int BLOCK_ROW_COUNT = 32_768;
 
-    private record Entry(long position, long sequence, Supplier<CompletableFuture<?>> step) {}
+    private static final int MAX_BLOCK_COUNT = 2;
+
+    private record Entry(ScanInput input, long position, long sequence, Supplier<CompletableFuture<?>> step) {}
+
+    /** The rows of a span that is stable for a set of streams. */
+    private record Block(PartitionId partition, BitSet streamIndexes, Span span, Batch rows) {}
 
     private final Scheduler scheduler;
     private final PriorityQueue<Entry> entries =
             new PriorityQueue<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
+    private final ArrayDeque<Block> blocks = new ArrayDeque<>();
     private long nextSequence;
     private int runningCount;
+    private boolean dispatchScheduled;
 
     RecomputationQueue(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     /** Queues a step, which reads its input on the loop and returns a future of the rest. It handles its own errors. */
-    void submit(long position, Supplier<CompletableFuture<?>> step) {
-        entries.add(new Entry(position, nextSequence++, step));
-        reserveSlots();
+    void submit(ScanInput input, long position, Supplier<CompletableFuture<?>> step) {
+        entries.add(new Entry(input, position, nextSequence++, step));
+        scheduleDispatch();
     }
 
-    private void reserveSlots() {
-        if (runningCount < MAX_RUNNING_COUNT && !entries.isEmpty()) {
+    /** Returns the input for a step from {@code position}: the shared block, if the input is stable there. */
+    FragmentInput selectInput(ScanInput input, long position) {
+        long limit =
+                Math.min(input.getUnion().getStableFrontier(), input.getKey().rowsEnd());
+        if (position >= limit) {
+            return input;
+        }
+        Block block = findBlock(input, position);
+        if (block == null) {
+            long end = input.findStepEnd(position, limit, BLOCK_ROW_COUNT);
+            block = new Block(
+                    input.getKey().partition(),
+                    input.getKey().streamIndexes(),
+                    new Span(position, end),
+                    input.readRows(position, end));
+            blocks.addFirst(block);
+            if (blocks.size() > MAX_BLOCK_COUNT) {
+                blocks.removeLast();
+            }
+        }
+        return new BlockInput(block, limit);
+    }
+
+    /** Frees the blocks if no recomputation is running. */
+    void releaseBlocks() {
+        if (runningCount == 0 && entries.isEmpty()) {
+            blocks.clear();
+        }
+    }
+
+    private record BlockInput(Block block, long stableFrontier) implements FragmentInput {
+        @Override
+        public List<? extends Channel> getChannels() {
+            return List.of();
+        }
+
+        @Override
+        public long findStepEnd(long from, long limit, int maxRowCount) {
+            return Math.min(Math.min(limit, stableFrontier), block.span().to());
+        }
+
+        @Override
+        public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
+            Batch rows = block.span().equals(new Span(from, to))
+                    ? block.rows()
+                    : block.rows().slice(from, to);
+            if (!rows.isEmpty()) {
+                sink.accept(rows, 0);
+            }
+            return List.of();
+        }
+    }
+
+    private @Nullable Block findBlock(ScanInput input, long position) {
+        for (Block block : blocks) {
+            if (block.span().from() <= position
+                    && position < block.span().to()
+                    && block.partition().equals(input.getKey().partition())
+                    && block.streamIndexes().equals(input.getKey().streamIndexes())) {
+                return block;
+            }
+        }
+        return null;
+    }
+
+    private void scheduleDispatch() {
+        if (!dispatchScheduled) {
+            dispatchScheduled = true;
+            scheduler.execute(this::dispatchSteps);
+        }
+    }
+
+    private void dispatchSteps() {
+        dispatchScheduled = false;
+        for (Entry entry = entries.peek();
+                entry != null && (runningCount == 0 || findBlock(entry.input(), entry.position()) != null);
+                entry = entries.peek()) {
+            entries.remove();
             runningCount++;
-            scheduler.executeComputation(this::runNext);
+            Futures.addCallbacks(entry.step().get(), _ -> finishStep(), _ -> finishStep());
         }
     }
 
-    private void runNext() {
-        Entry entry = entries.poll();
-        if (entry == null) {
-            runningCount--;
-        } else {
-            Futures.addCallbacks(entry.step().get(), _ -> releaseSlot(), _ -> releaseSlot());
-        }
-    }
-
-    private void releaseSlot() {
+    private void finishStep() {
         runningCount--;
-        reserveSlots();
+        scheduleDispatch();
     }
 }

@@ -16,15 +16,20 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.OutputGrid;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.FeedId;
 import org.jspecify.annotations.Nullable;
 
 /** Starts scans when consumers ask for them, and stops them when none is left. */
 final class ScanHost {
-    private static final long IDLE_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+    private static final long IDLE_TIMEOUT_NANOS = 100 * Timestamps.MILLISECOND;
     /** Deadlines are rounded down to this, so that more scans share an SUnion. */
     private static final long DEADLINE_RESOLUTION_NANOS = 50 * Timestamps.MILLISECOND;
+
+    /** A scan that emits only at window ends runs this rarely, which saves messages and cache misses. */
+    private static final long MAX_BOUNDARY_GRID = 250 * Timestamps.MILLISECOND;
 
     private record ScanKey(long queryId, int scan, String region, long membershipVersion) {}
 
@@ -72,6 +77,7 @@ final class ScanHost {
     /** Publishes stalls and stops idle scans. */
     void poll() {
         long now = endpoint.monotonicNanos();
+        recomputations.releaseBlocks();
         inputs.values().forEach(ScanInput::updateStall);
         scans.forEach((key, scan) -> {
             if (scan.hasSubscribers()) {
@@ -102,7 +108,17 @@ final class ScanHost {
         }
         long deadlineNanos = assignment.deadlineNanos() - assignment.deadlineNanos() % DEADLINE_RESOLUTION_NANOS;
         return new ScanInput.Key(
-                partition, streamIndexes, rowsEnd, isFinal ? Long.MAX_VALUE : feed.membershipVersion(), deadlineNanos);
+                partition,
+                streamIndexes,
+                rowsEnd,
+                isFinal ? Long.MAX_VALUE : feed.membershipVersion(),
+                deadlineNanos,
+                chooseBoundaryGrid(query.getEntry().plan()));
+    }
+
+    private static long chooseBoundaryGrid(QueryPlan plan) {
+        long grid = OutputGrid.find(plan);
+        return grid <= MAX_BOUNDARY_GRID ? grid : Timestamps.computeGcd(grid, MAX_BOUNDARY_GRID);
     }
 
     private ScanInput findOrCreateInput(ScanInput.Key key, PartitionView view) {

@@ -31,7 +31,13 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
      *     have no stable row from then on.
      * @param membershipVersion later fences limit stable output
      */
-    record Key(PartitionId partition, BitSet streamIndexes, long rowsEnd, long membershipVersion, long deadlineNanos) {}
+    record Key(
+            PartitionId partition,
+            BitSet streamIndexes,
+            long rowsEnd,
+            long membershipVersion,
+            long deadlineNanos,
+            long boundaryGrid) {}
 
     private record StreamChannel(PartitionView.StreamView stream) implements Channel {
         @Override
@@ -63,7 +69,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         channels = key.streamIndexes().stream()
                 .mapToObj(index -> new StreamChannel(view.getStreams().get(index)))
                 .toList();
-        union = new SUnion(environment, this, key.deadlineNanos());
+        union = new SUnion(environment, this, key.deadlineNanos(), key.boundaryGrid());
     }
 
     void start() {
@@ -140,19 +146,23 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
-        if (from < view.getRetainedFrom()) {
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE,
-                    "this member of " + key.partition() + " has no rows before "
-                            + Timestamps.format(view.getRetainedFrom()));
-        }
-        Batch rows = from < key.rowsEnd() ? view.read(from, Math.min(to, key.rowsEnd())) : Batch.EMPTY;
+        Batch rows = readRows(from, to);
         if (!rows.isEmpty()) {
             sink.accept(rows, 0);
         }
         return to <= union.getStableFrontier()
                 ? List.of()
                 : missingBySpan.computeIfAbsent(new Span(from, to), this::findMissing);
+    }
+
+    Batch readRows(long from, long to) {
+        if (from < view.getRetainedFrom()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "this member of " + key.partition() + " has no rows before "
+                            + Timestamps.format(view.getRetainedFrom()));
+        }
+        return from < key.rowsEnd() ? view.read(from, Math.min(to, key.rowsEnd())) : Batch.EMPTY;
     }
 
     @Override

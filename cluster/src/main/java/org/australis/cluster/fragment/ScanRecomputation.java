@@ -18,8 +18,6 @@ import org.australis.protocol.session.Session;
 
 /** Answers one fetch from a scan by running its operators over the ingest log again. */
 final class ScanRecomputation implements FeedProvider.Transfer {
-    /** Large enough that the hand-over between threads and the message cost little. */
-    private static final int STEP_ROW_COUNT = 24_576;
 
     private final RunningScan scan;
     private final Scheduler scheduler;
@@ -28,8 +26,10 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     private final FragmentProgram program;
     private final Function<Bucket, Segment> encoder;
     private final Lane lane;
-    private final long end;
+    private long end;
     private boolean busy;
+    private boolean isDone;
+    private boolean isStable = true;
 
     /**
      * Creates a recomputation.
@@ -59,23 +59,38 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     public void onWritable() {
         if (!busy && session.isWritable()) {
             busy = true;
-            queue.submit(lane.getCursor(), this::runStep);
+            queue.submit(scan.getInput(), lane.getCursor(), this::runStep);
         }
     }
 
-    /** A recomputation that has ended stays busy, so it is never queued again. */
+    /** A consumer follows a backlog that is still being committed in many fetches, and the lane's state serves them all. */
+    @Override
+    public boolean tryContinue(Span span) {
+        if (!isDone || !isStable || scan.isClosed() || span.from() != lane.getOutputFrontier()) {
+            return false;
+        }
+        end = span.to();
+        isDone = false;
+        busy = false;
+        return true;
+    }
+
+    /** A recomputation that has ended stays busy, so it is not queued again. */
     private CompletableFuture<?> runStep() {
         ScanInput input = scan.getInput();
         if (scan.isClosed() || !session.isOpen()) {
             session.close();
         } else if (lane.getOutputFrontier() >= end) {
             session.send(new FeedMessage.FetchDone()::write);
+            isDone = true;
         } else if (lane.getCursor() < input.getRetainedFrom()) {
             session.send(new FeedMessage.Trimmed(Timestamps.add(input.getRetainedFrom(), program.lookback()))::write);
         } else {
             try {
-                return computeSegment(
-                        lane.prepareStep(input, end, input.getUnion().getStableFrontier(), STEP_ROW_COUNT));
+                return computeSegment(lane.prepareStep(
+                        queue.selectInput(input, lane.getCursor()),
+                        end,
+                        input.getUnion().getStableFrontier()));
             } catch (RuntimeException exception) {
                 onFailure(exception);
             }
@@ -90,8 +105,10 @@ final class ScanRecomputation implements FeedProvider.Transfer {
             if (error != null) {
                 onFailure(Futures.unwrapError(error));
             } else {
-                segment.ifPresent(
-                        rows -> session.send(new FeedMessage.Data(rows, OriginTimeline.NO_ORIGIN, true)::write));
+                segment.ifPresent(rows -> {
+                    isStable &= rows.isStable();
+                    session.send(new FeedMessage.Data(rows, OriginTimeline.NO_ORIGIN, true)::write);
+                });
                 busy = false;
                 onWritable();
             }

@@ -32,8 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The channels of a stage replica for one version of its tables' streams, with their SUnion. */
 final class StageInputs implements FragmentInput, FeedReceiver.Listener {
-    /** A scan that is this far behind the other inputs is also requested from another ingest member. */
-    private static final long LAG_NANOS = 600 * Timestamps.MILLISECOND;
+    /** A scan that is half a deadline, and at least this far, behind the other inputs is also requested from another ingest member. */
+    private static final long MIN_LAG_NANOS = 600 * Timestamps.MILLISECOND;
+
+    private static final long MIN_FAILOVER_DEADLINE_NANOS = 1200 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
     private final Catalog catalog;
@@ -68,7 +70,8 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         union = new SUnion(
                 endpoint.environment(),
                 this,
-                query.getEntry().stages().get(id.stage()).deadlineNanos());
+                query.getEntry().stages().get(id.stage()).deadlineNanos(),
+                1);
         List<QueryPlan.StageInput> producers = query.getStage(id.stage()).inputs();
         for (int port = 0; port < producers.size(); port++) {
             if (producers.get(port).scan()) {
@@ -94,7 +97,13 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     void poll() {
-        channels.forEach(channel -> channel.getReceiver().poll(union.isLagging(channel.getLiveFrontier(), LAG_NANOS)));
+        long deadlineNanos = query.getEntry().stages().get(id.stage()).deadlineNanos();
+        for (InputChannel channel : channels) {
+            channel.getReceiver()
+                    .poll(
+                            union.isLagging(channel.getLiveFrontier(), Math.max(MIN_LAG_NANOS, deadlineNanos / 2)),
+                            deadlineNanos / 4);
+        }
     }
 
     /** Returns the unreachable input if no input can arrive; otherwise an empty list. */
@@ -245,7 +254,10 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                 port, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producer, replicaSupplier));
     }
 
-    /** Puts the home members first, in an order that differs between chains, so that one failure delays one chain. */
+    /**
+     * Puts the home members first. All chains of a query prefer the same one, which then scans once for all of them. Under
+     * a deadline too short for a failover, the chains prefer different ones, so that one failure delays one chain.
+     */
     private List<String> listMembersByPreference(PartitionId partition) {
         PartitionEntry entry = catalog.getSnapshot().find(PartitionEntry.KIND, partition.toString());
         if (entry == null) {
@@ -254,8 +266,12 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         List<String> homeNodes = endpoint.config().listNodeNames(partition.region());
         List<String> members = new ArrayList<>(
                 entry.members().stream().filter(homeNodes::contains).sorted().toList());
-        Collections.rotate(
-                members, query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name()));
+        boolean allowsFailover =
+                query.getEntry().stages().get(id.stage()).deadlineNanos() >= MIN_FAILOVER_DEADLINE_NANOS;
+        int chain = allowsFailover
+                ? 0
+                : query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name());
+        Collections.rotate(members, chain + (int) (id.queryId() % Math.max(1, members.size())));
         entry.members().stream().filter(member -> !homeNodes.contains(member)).forEach(members::add);
         return members;
     }

@@ -60,4 +60,9 @@ public final class Timestamps {
         }
         return timestamp == END ? "end" : toInstant(timestamp).toString();
     }
+
+    /** Returns the greatest common divisor of two durations. */
+    public static long computeGcd(long first, long second) {
+        return second == 0 ? Math.abs(first) : computeGcd(second, first % second);
+    }
 }

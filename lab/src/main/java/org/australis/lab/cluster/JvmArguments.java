@@ -1,5 +1,7 @@
 package org.australis.lab.cluster;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,9 +14,18 @@ final class JvmArguments {
 
     /**
      * The optimizing compiler takes over 20 CPU-seconds per node, during which the node runs slow profiled code. Where
-     * nodes share fewer cores than this, they use the quick compiler only. See journal/cold-start-and-overload.md.
+     * nodes share fewer cores than this, it compiles only the operators' loops. See journal/cold-start-and-overload.md.
      */
     private static final int MIN_CORES_PER_OPTIMIZING_JVM = 2;
+
+    private static final String DIRECTIVES_FILE = "compiler-directives.json";
+    private static final String DIRECTIVES = """
+            [{"match": ["org/australis/engine/aggregate/*.*", "org/australis/engine/state/*.*",
+                        "org/australis/engine/rank/*.*", "org/australis/engine/join/*.*",
+                        "org/australis/engine/expression/GeneratedKernel*.*", "org/australis/core/batch/*.*"],
+              "c2": {"Exclude": false}},
+             {"match": "*.*", "c2": {"Exclude": true}}]
+            """;
 
     private static final List<String> COMMON_OPTIONS = List.of(
             "-XX:+UseSerialGC",
@@ -24,6 +35,11 @@ final class JvmArguments {
             "--enable-native-access=ALL-UNNAMED");
 
     private JvmArguments() {}
+
+    /** Writes the file that {@link #createForNode} refers to. */
+    static void writeCompilerDirectives(Path clusterDirectory) throws IOException {
+        Files.writeString(clusterDirectory.resolve(DIRECTIVES_FILE), DIRECTIVES);
+    }
 
     /** Returns the name of a node's garbage collection log, in the log directory. */
     static String formatGcLogName(String nodeName) {
@@ -38,6 +54,7 @@ final class JvmArguments {
         arguments.add("-Xlog:async");
         arguments.add("-Xlog:gc:file=" + formatGcLogName(nodeName) + ":timemillis:filecount=2,filesize=8m");
         arguments.add("-XX:+PerfDisableSharedMem");
+        arguments.addAll(List.of("-Dio.netty.allocator.type=pooled", "-Dio.netty.leakDetection.level=disabled"));
         // Loading the query classes would otherwise cause a full collection.
         arguments.add("-XX:MetaspaceSize=128m");
         // Halves the collection pauses where the kernel offers huge pages.
@@ -46,7 +63,9 @@ final class JvmArguments {
         }
         if (options.regionCount() * options.nodesPerRegion() * MIN_CORES_PER_OPTIMIZING_JVM
                 > Runtime.getRuntime().availableProcessors()) {
-            arguments.add("-XX:TieredStopAtLevel=1");
+            arguments.addAll(List.of(
+                    "-XX:+UnlockDiagnosticVMOptions",
+                    "-XX:CompilerDirectivesFile=" + clusterDirectory.resolve(DIRECTIVES_FILE)));
         }
         arguments.addAll(options.jvmOptions());
         arguments.addAll(List.of(NODE_MAIN_CLASS, "--cluster", clusterDirectory.toString(), "--name", nodeName));

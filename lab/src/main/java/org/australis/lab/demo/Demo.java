@@ -47,6 +47,7 @@ public final class Demo {
                 RATE,
                 cluster,
                 SkyWatchWorkload.listQueries(REGION_COUNT, QUERY_NAMES),
+                Duration.ZERO,
                 WARMUP,
                 SPLIT_DURATION,
                 List.of(),

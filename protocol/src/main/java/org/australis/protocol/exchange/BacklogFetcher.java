@@ -25,6 +25,9 @@ final class BacklogFetcher implements SessionHandler {
     /** Tentative gaps are fetched only once the stable frontier has stood still for this long. */
     private static final long BLOCKED_NANOS = 2 * Timestamps.SECOND;
 
+    /** After healing, stable output usually resumes within this time, and tentative history would be fetched in vain. */
+    private static final long HEALING_GRACE_NANOS = 8 * Timestamps.SECOND;
+
     private static final long GAP_RETRY_NANOS = 5 * Timestamps.SECOND;
 
     private final FeedReceiver receiver;
@@ -43,6 +46,7 @@ final class BacklogFetcher implements SessionHandler {
     private long lastStableFrontier;
     private long lastStableAdvanceNanos;
     private long nextGapRetryNanos;
+    private final long createdNanos;
 
     BacklogFetcher(FeedReceiver receiver, Endpoint endpoint, FeedId feedId, Feed feed) {
         this.receiver = receiver;
@@ -50,7 +54,8 @@ final class BacklogFetcher implements SessionHandler {
         this.feedId = feedId;
         this.feed = feed;
         lastStableFrontier = feed.getStableFrontier();
-        lastStableAdvanceNanos = endpoint.monotonicNanos();
+        createdNanos = endpoint.monotonicNanos();
+        lastStableAdvanceNanos = createdNanos;
     }
 
     boolean isFetchingStable() {
@@ -61,7 +66,9 @@ final class BacklogFetcher implements SessionHandler {
     void recordSkippedSegments(long time) {
         verifiedSpans.remove(Timestamps.BEGINNING, Timestamps.END);
         unverifiedEnd = Math.max(unverifiedEnd, time);
-        lastStableAdvanceNanos = endpoint.monotonicNanos();
+        long now = endpoint.monotonicNanos();
+        nextGapRetryNanos =
+                Math.max(nextGapRetryNanos, now + (now - createdNanos > HEALING_GRACE_NANOS ? HEALING_GRACE_NANOS : 0));
     }
 
     /** Starts a fetch if a replica has announced stable segments that the feed lacks. */

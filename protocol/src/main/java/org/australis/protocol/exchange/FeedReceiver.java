@@ -24,7 +24,11 @@ public final class FeedReceiver {
     /** Three heartbeat intervals and some jitter. */
     static final long HEDGE_SILENCE_NANOS = 350 * Timestamps.MILLISECOND;
 
-    private static final long HEDGE_RELEASE_NANOS = Timestamps.SECOND;
+    private static final long HEDGE_RELEASE_NANOS = 100 * Timestamps.MILLISECOND;
+    /** After healing, all replicas become reachable at once. The others wait this long for the first to deliver. */
+    private static final long RECONNECT_STAGGER_NANOS = 700 * Timestamps.MILLISECOND;
+
+    private static final long LONG_OUTAGE_NANOS = 2 * Timestamps.SECOND;
     /** How long a tentative segment waits for the better version that another replica is likely to send. */
     private static final long WORSE_SEGMENT_DELAY_NANOS = 300 * Timestamps.MILLISECOND;
 
@@ -62,6 +66,7 @@ public final class FeedReceiver {
     private List<Upstream> upstreams = List.of();
     private long checkpointTime = Timestamps.BEGINNING;
     private long lastHedgeNanos;
+    private long lastHealthyNanos;
     private boolean closed;
 
     public FeedReceiver(Endpoint endpoint, FeedId feedId, Feed feed, Mode mode, Listener listener) {
@@ -71,6 +76,7 @@ public final class FeedReceiver {
         this.mode = mode;
         this.listener = listener;
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
+        lastHealthyNanos = endpoint.monotonicNanos();
     }
 
     /** Sets the producer's replicas, in order of preference. */
@@ -91,13 +97,14 @@ public final class FeedReceiver {
      * Reacts to failed replicas.
      *
      * @param isLagging whether the consumer's other inputs are well ahead of this one
+     * @param silenceTimeoutNanos how long the consumer can afford to wait for a silent replica
      */
-    public void poll(boolean isLagging) {
+    public void poll(boolean isLagging, long silenceTimeoutNanos) {
         if (closed) {
             return;
         }
         if (mode == Mode.FIRST_HEALTHY) {
-            updateHedge(isLagging);
+            updateHedge(isLagging, Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
         }
         fetcher.poll(upstreams);
     }
@@ -149,6 +156,14 @@ public final class FeedReceiver {
         closed = true;
         fetcher.close();
         subscribeToFirst(0);
+    }
+
+    /** Returns how long a replica whose session has just opened waits before it is subscribed to. */
+    long findSubscriptionDelay(Upstream upstream) {
+        boolean isSpare = mode == Mode.FIRST_HEALTHY && upstreams.indexOf(upstream) > 0;
+        return isSpare && endpoint.monotonicNanos() - lastHealthyNanos > LONG_OUTAGE_NANOS
+                ? RECONNECT_STAGGER_NANOS
+                : 0;
     }
 
     void subscribe(Upstream upstream) {
@@ -210,10 +225,14 @@ public final class FeedReceiver {
         return false;
     }
 
-    /** Subscribes to the replicas up to the first healthy one, or to all if none is healthy, since a whole region may have failed. */
-    private void updateHedge(boolean isLagging) {
+    /**
+     * Subscribes to the replicas up to the first healthy one. If none is, it adds those up to the next whose node is known
+     * to be alive, which is all of them if their region has failed. Each added replica repeats the producer's work.
+     */
+    private void updateHedge(boolean isLagging, long silenceTimeoutNanos) {
         int healthyIndex = 0;
-        while (healthyIndex < upstreams.size() && (isLagging || !isHealthy(upstreams.get(healthyIndex)))) {
+        while (healthyIndex < upstreams.size()
+                && (isLagging || !isHealthy(upstreams.get(healthyIndex), silenceTimeoutNanos))) {
             healthyIndex++;
         }
         long now = endpoint.monotonicNanos();
@@ -221,19 +240,25 @@ public final class FeedReceiver {
             lastHedgeNanos = now;
         }
         if (healthyIndex < upstreams.size()) {
+            lastHealthyNanos = now;
             if (now - lastHedgeNanos > HEDGE_RELEASE_NANOS) {
                 subscribeToFirst(healthyIndex + 1);
             }
         } else if (upstreams.size() < replicaNames.size()
                 && !upstreams.getLast().isConnecting()) {
-            subscribeToFirst(replicaNames.size());
+            boolean isNextAlive = silenceTimeoutNanos > HEDGE_SILENCE_NANOS
+                    && endpoint.messenger().isResponsive(replicaNames.get(upstreams.size()));
+            subscribeToFirst(isNextAlive ? upstreams.size() + 1 : replicaNames.size());
         }
     }
 
-    private boolean isHealthy(Upstream upstream) {
-        return upstream.isProducing(HEDGE_SILENCE_NANOS)
-                && upstream.getRetainedFrom() <= feed.getStableFrontier()
-                && upstreams.stream().noneMatch(other -> upstream.isBehind(other, HEDGE_SILENCE_NANOS));
+    private boolean isHealthy(Upstream upstream, long silenceTimeoutNanos) {
+        for (int index = 0; index < upstreams.size(); index++) {
+            if (upstream.isBehind(upstreams.get(index), silenceTimeoutNanos)) {
+                return false;
+            }
+        }
+        return upstream.isProducing(silenceTimeoutNanos) && upstream.getRetainedFrom() <= feed.getStableFrontier();
     }
 
     private void subscribeToFirst(int count) {

@@ -1,6 +1,7 @@
 package org.australis.protocol.exchange;
 
 import java.util.List;
+import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
@@ -38,6 +39,7 @@ final class Upstream implements SessionHandler {
     private int absentWeight;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
+    private Scheduler.@Nullable Timer subscriptionTimer;
 
     Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName) {
         this.receiver = receiver;
@@ -111,13 +113,18 @@ final class Upstream implements SessionHandler {
     }
 
     void close() {
-        hasAnswered = false;
+        onClose(session);
         session.close();
     }
 
     @Override
     public void onOpen(Session opened) {
-        receiver.subscribe(this);
+        long delayNanos = receiver.findSubscriptionDelay(this);
+        if (delayNanos == 0) {
+            receiver.subscribe(this);
+        } else {
+            subscriptionTimer = endpoint.scheduler().schedule(delayNanos, () -> receiver.subscribe(this));
+        }
     }
 
     @Override
@@ -152,6 +159,9 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onClose(Session closed) {
+        if (subscriptionTimer != null) {
+            subscriptionTimer.cancel();
+        }
         hasAnswered = false;
         stableFrontier = Timestamps.BEGINNING;
         liveFrontier = Timestamps.BEGINNING;

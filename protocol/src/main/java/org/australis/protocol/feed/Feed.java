@@ -16,11 +16,13 @@ import org.australis.core.time.Timestamps;
 public final class Feed {
     private final SegmentLog log;
     private final Overlay overlay;
+    private long liveFrontier;
 
     /** Opens the feed in a directory. Stored stable segments that are contiguous from {@code start} are kept. */
     public Feed(Storage storage, String directory, long start) {
         log = new SegmentLog(storage, directory + "/stable", start);
         overlay = new Overlay(storage, directory + "/tentative");
+        liveFrontier = log.getEnd();
     }
 
     public long getRetainedFrom() {
@@ -33,8 +35,7 @@ public final class Feed {
 
     /** Returns the end of the newest segment. */
     public long getLiveFrontier() {
-        Segment last = overlay.findLast();
-        return last == null ? log.getEnd() : last.to();
+        return liveFrontier;
     }
 
     /** Returns what the newest segment lacks. */
@@ -63,6 +64,7 @@ public final class Feed {
         if (segment.to() <= log.getEnd()) {
             return List.of();
         }
+        liveFrontier = Math.max(liveFrontier, segment.to());
         Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
         if (overlay.isEmpty() && incoming.isStable() && incoming.from() == log.getEnd()) {
             log.append(incoming);

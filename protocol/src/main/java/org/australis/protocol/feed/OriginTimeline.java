@@ -1,7 +1,7 @@
 package org.australis.protocol.feed;
 
-import java.util.Map;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import org.australis.core.time.Timestamps;
 
 /**
@@ -20,7 +20,9 @@ public final class OriginTimeline {
 
     private final long deadlineNanos;
     /** Both boundaries and origins ascend: a boundary that a larger one preceded adds no information. */
-    private final TreeMap<Long, Long> originByBoundary = new TreeMap<>();
+    private final LongArrayList boundaries = new LongArrayList();
+
+    private final LongArrayList origins = new LongArrayList();
 
     private long liveFrom = Timestamps.END;
     private long overdueFrontier = Timestamps.BEGINNING;
@@ -36,27 +38,34 @@ public final class OriginTimeline {
             return;
         }
         liveFrom = Math.min(liveFrom, from);
-        Map.Entry<Long, Long> next = originByBoundary.ceilingEntry(to);
-        if (next != null && next.getValue() <= originNanos) {
+        int end = findIndexAfter(to - 1);
+        if (end < origins.size() && origins.getLong(end) <= originNanos) {
             return;
         }
-        originByBoundary.put(to, originNanos);
-        for (Map.Entry<Long, Long> previous = originByBoundary.lowerEntry(to);
-                previous != null && previous.getValue() >= originNanos;
-                previous = originByBoundary.lowerEntry(to)) {
-            originByBoundary.remove(previous.getKey());
+        int start = end;
+        while (start > 0 && origins.getLong(start - 1) >= originNanos) {
+            start--;
         }
+        removeEntries(start, end < boundaries.size() && boundaries.getLong(end) == to ? end + 1 : end);
+        boundaries.add(start, to);
+        origins.add(start, originNanos);
     }
 
     /** Updates the frontiers that depend on the clock, and forgets old boundaries. */
     public void advanceClock(long nowNanos) {
         overdueFrontier = findLastSentBy(overdueFrontier, nowNanos - deadlineNanos);
         lateFrontier = findLastSentBy(lateFrontier, nowNanos - deadlineNanos / 4);
-        while (!originByBoundary.isEmpty()
-                && originByBoundary.firstEntry().getValue() < nowNanos - deadlineNanos - HISTORY_NANOS) {
-            long boundary = originByBoundary.pollFirstEntry().getKey();
-            liveFrom = originByBoundary.isEmpty() ? Timestamps.END : Math.max(liveFrom, boundary);
+        int expiredCount = countSentBy(nowNanos - deadlineNanos - HISTORY_NANOS);
+        if (expiredCount > 0) {
+            liveFrom = expiredCount == origins.size()
+                    ? Timestamps.END
+                    : Math.max(liveFrom, boundaries.getLong(expiredCount - 1));
+            removeEntries(0, expiredCount);
         }
+    }
+
+    public long getDeadlineNanos() {
+        return deadlineNanos;
     }
 
     /** Returns the largest boundary whose deadline has passed. */
@@ -76,19 +85,19 @@ public final class OriginTimeline {
 
     /** Returns the largest boundary that was sent with an origin. */
     public long getLiveFrontier() {
-        return originByBoundary.isEmpty() ? overdueFrontier : Math.max(overdueFrontier, originByBoundary.lastKey());
+        return findLastSentBy(overdueFrontier, Long.MAX_VALUE);
     }
 
     /** Returns when the first boundary after {@code time} was sent, or {@link #NO_ORIGIN}. */
     public long findOrigin(long time) {
-        Map.Entry<Long, Long> next = originByBoundary.higherEntry(time);
-        return next == null || time < liveFrom ? NO_ORIGIN : next.getValue();
+        int index = findIndexAfter(time);
+        return index == origins.size() || time < liveFrom ? NO_ORIGIN : origins.getLong(index);
     }
 
     /** Returns when the next boundary after {@code time} becomes overdue, or {@code Long.MAX_VALUE} if there is none. */
     public long findNextDeadline(long time) {
-        Map.Entry<Long, Long> next = originByBoundary.higherEntry(Math.max(time, overdueFrontier));
-        return next == null ? Long.MAX_VALUE : next.getValue() + deadlineNanos;
+        int index = findIndexAfter(Math.max(time, overdueFrontier));
+        return index == origins.size() ? Long.MAX_VALUE : origins.getLong(index) + deadlineNanos;
     }
 
     /** Returns the largest end of a span that begins at {@code from} and has one origin. */
@@ -100,13 +109,27 @@ public final class OriginTimeline {
         return findLastSentBy(from, origin + ORIGIN_RESOLUTION_NANOS);
     }
 
-    private long findLastSentBy(long after, long originNanos) {
-        long boundary = after;
-        for (Map.Entry<Long, Long> next = originByBoundary.higherEntry(after);
-                next != null && next.getValue() <= originNanos;
-                next = originByBoundary.higherEntry(boundary)) {
-            boundary = next.getKey();
-        }
-        return boundary;
+    /** Returns the largest boundary that was sent by {@code originNanos}, or {@code minimum} if that is larger. */
+    public long findLastSentBy(long minimum, long originNanos) {
+        int count = countSentBy(originNanos);
+        return count == 0 ? minimum : Math.max(minimum, boundaries.getLong(count - 1));
+    }
+
+    private int countSentBy(long originNanos) {
+        return findIndexAfter(origins, originNanos);
+    }
+
+    private int findIndexAfter(long time) {
+        return findIndexAfter(boundaries, time);
+    }
+
+    private static int findIndexAfter(LongArrayList values, long value) {
+        int index = Arrays.binarySearch(values.elements(), 0, values.size(), value);
+        return index >= 0 ? index + 1 : -index - 1;
+    }
+
+    private void removeEntries(int start, int end) {
+        boundaries.removeElements(start, end);
+        origins.removeElements(start, end);
     }
 }

@@ -25,7 +25,6 @@ import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
-import org.australis.sql.time.TimeBounds;
 
 /** Binds one call of TUMBLE, HOP or SESSION. */
 final class TableFunctionBinder {
@@ -72,7 +71,7 @@ final class TableFunctionBinder {
         }
         long size = binder.bindDuration(getArgument("SIZE"), "the window size", 1);
         long slide = name.equals("HOP") ? binder.bindDuration(getArgument("SLIDE"), "the slide", 1) : size;
-        long pane = TimeBounds.computeGcd(slide, size);
+        long pane = Timestamps.computeGcd(slide, size);
         if (Math.max(size, slide) / pane > MAX_WINDOWS_PER_ROW) {
             throw tree.getPosition(call)
                     .createError(

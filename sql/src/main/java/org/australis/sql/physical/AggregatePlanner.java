@@ -3,6 +3,7 @@ package org.australis.sql.physical;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Expression.ColumnReference;
@@ -16,7 +17,6 @@ import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 import org.australis.sql.time.RowTimes;
-import org.australis.sql.time.TimeBounds;
 
 /**
  * Plans GROUP BY. Grouping by the windows of a TUMBLE or HOP directly below uses shared panes. Any other grouping needs a
@@ -110,9 +110,9 @@ final class AggregatePlanner {
                 planner.requireTimeColumn(input, columns.getIndex(window.time()), "a window", window.position());
 
         // The last value of a window is one grid step before its end.
-        long pane = TimeBounds.computeGcd(window.slide(), window.size());
+        long pane = Timestamps.computeGcd(window.slide(), window.size());
         long delay = time.maxOffset()
-                - TimeBounds.computeGcd(pane, planner.getTimes(input).getGrid(time.index()));
+                - Timestamps.computeGcd(pane, planner.getTimes(input).getGrid(time.index()));
         PlanNode node = new PlanNode.WindowAggregate(
                 input,
                 PlanNode.WindowAggregate.Phase.SINGLE,

@@ -14,7 +14,6 @@ import org.australis.sql.logical.Lists;
 import org.australis.sql.statement.Placement;
 import org.australis.sql.statement.PlannerOptions;
 import org.australis.sql.time.TimeAnalysis;
-import org.australis.sql.time.TimeBounds;
 
 /**
  * Builds one stage from its last operator downward. Row-wise operators run in the step that produces their input, so
@@ -114,7 +113,7 @@ final class StageBuilder {
     private Subtree splitAggregate(PlanNode.WindowAggregate aggregate, List<Integer> keys) {
         PlanNode partial = PlanNodes.copyAggregate(
                 aggregate, aggregate.input(), Phase.PARTIAL, aggregate.timeColumn(), aggregate.keys());
-        long finalLookback = aggregate.size() - TimeBounds.computeGcd(aggregate.slide(), aggregate.size());
+        long finalLookback = aggregate.size() - Timestamps.computeGcd(aggregate.slide(), aggregate.size());
         QueryPlan.StageInput scan = planner.addScan(
                 partial,
                 times.computeLookback(aggregate) - finalLookback,

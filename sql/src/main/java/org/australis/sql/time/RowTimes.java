@@ -6,6 +6,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Lists;
@@ -172,7 +173,7 @@ public final class RowTimes {
             return UNTRACKED;
         }
         long duration = interval.getAsLong();
-        long roundingError = duration - TimeBounds.computeGcd(duration, bounds.getGrid(base));
+        long roundingError = duration - Timestamps.computeGcd(duration, bounds.getGrid(base));
         boolean widensPrecision =
                 call.type().precision() >= call.arguments().getFirst().type().precision();
         return switch (call.function()) {

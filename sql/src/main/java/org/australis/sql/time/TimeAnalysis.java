@@ -91,7 +91,7 @@ public final class TimeAnalysis {
         long grid = bounds.getGrid(time);
         int start = bounds.addRelative(time, -TimeBounds.UNBOUNDED, 0, grid);
         int end = bounds.addRelative(
-                time, session.gap(), TimeBounds.UNBOUNDED, TimeBounds.computeGcd(grid, session.gap()));
+                time, session.gap(), TimeBounds.UNBOUNDED, Timestamps.computeGcd(grid, session.gap()));
         int result = bounds.addShifted(end, session.time().maxOffset());
         return times.selectVariables(
                 Lists.concatenate(times.listColumnVariables(), List.of(start, end)), List.of(result));

@@ -19,10 +19,6 @@ public final class TimeBounds {
 
     TimeBounds() {}
 
-    public static long computeGcd(long first, long second) {
-        return second == 0 ? Math.abs(first) : computeGcd(second, first % second);
-    }
-
     int size() {
         return grids.length;
     }
@@ -60,12 +56,14 @@ public final class TimeBounds {
     }
 
     int addShifted(int base, long distance) {
-        return distance == 0 ? base : addRelative(base, distance, distance, computeGcd(grids[base], distance));
+        return distance == 0
+                ? base
+                : addRelative(base, distance, distance, Timestamps.computeGcd(grids[base], distance));
     }
 
     /** Adds a variable that is the greatest, or else the least, of {@code operands}. */
     int addExtreme(List<Integer> operands, boolean isGreatest) {
-        int variable = addVariable(operands.stream().mapToLong(this::getGrid).reduce(0, TimeBounds::computeGcd));
+        int variable = addVariable(operands.stream().mapToLong(this::getGrid).reduce(0, Timestamps::computeGcd));
         for (int other = 0; other < variable; other++) {
             long above = bounds[operands.getFirst()][other];
             long below = bounds[other][operands.getFirst()];
@@ -88,7 +86,7 @@ public final class TimeBounds {
         if (limit == UNBOUNDED) {
             return true;
         }
-        long grid = computeGcd(grids[minuend], grids[subtrahend]);
+        long grid = Timestamps.computeGcd(grids[minuend], grids[subtrahend]);
         long rounded = Math.floorDiv(limit, grid) * grid;
         if (addBounds(rounded, bounds[subtrahend][minuend]) < 0) {
             return false;
@@ -117,7 +115,7 @@ public final class TimeBounds {
     /** Weakens the bounds so that they also hold for {@code other}, which has the same variables. */
     void mergeAlternative(TimeBounds other) {
         for (int row = 0; row < size(); row++) {
-            grids[row] = computeGcd(grids[row], other.grids[row]);
+            grids[row] = Timestamps.computeGcd(grids[row], other.grids[row]);
             for (int column = 0; column < size(); column++) {
                 bounds[row][column] = Math.max(bounds[row][column], other.bounds[row][column]);
             }

@@ -108,9 +108,10 @@ public final class BenchmarkRun {
         listener.onPhase(RunListener.Phase.LOADING);
         ResourceSample startSample = monitor.takeSample();
         try (var _ = new ProgressReporter(monitor, subscribers, load, listener)) {
-            Duration healthyDuration = options.warmup()
+            Duration healthyDuration = options.ramp()
+                    .plus(options.warmup())
                     .plus(options.scenario() == Scenario.HEALTHY ? options.faultDuration() : Duration.ZERO);
-            loadUntil(startTime + options.warmup().toNanos() / 2);
+            loadUntil(startTime + options.ramp().toNanos() + options.warmup().toNanos() / 2);
             ResourceSample steadySample = monitor.takeSample();
             loadUntil(startTime + healthyDuration.toNanos());
             ResourceSample faultSample = monitor.takeSample();

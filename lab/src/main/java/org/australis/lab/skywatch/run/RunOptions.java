@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a run.
  *
  * @param rate detections per second of all sites together
- * @param warmup the load before the fault
+ * @param ramp how long the rate takes to rise from zero
+ * @param warmup the full load between the ramp and the fault
  * @param restartNodes the nodes of {@link Scenario#RESTARTS}, or none for one node of each role
  * @param recoveryTimeout how long the load continues after the fault while a query is not stable and current
  * @param retention the retention of the tables, or null for the default
@@ -23,6 +24,7 @@ public record RunOptions(
         int rate,
         LocalClusterOptions cluster,
         List<SkyWatchQuery> queries,
+        Duration ramp,
         Duration warmup,
         Duration faultDuration,
         List<String> restartNodes,
@@ -44,6 +46,11 @@ public record RunOptions(
     }
 
     SkyWatchTraffic createTraffic(long startTime) {
-        return new SkyWatchTraffic(seed, rate, cluster.regionCount() * SkyWatchTraffic.SITES_PER_REGION, startTime);
+        return new SkyWatchTraffic(
+                seed,
+                rate,
+                cluster.regionCount() * SkyWatchTraffic.SITES_PER_REGION,
+                startTime,
+                ramp.toNanos() / SkyWatchTraffic.TICK_DURATION);
     }
 }

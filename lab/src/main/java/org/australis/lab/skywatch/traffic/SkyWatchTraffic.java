@@ -56,6 +56,7 @@ public final class SkyWatchTraffic {
 
     private final long seed;
     private final int rate;
+    private final long rampTickCount;
     private final int siteCount;
     private final long startTime;
     private final ZipfDistribution cellRanks = new ZipfDistribution(Distributions.CELL_COUNT, 1.0);
@@ -73,12 +74,18 @@ public final class SkyWatchTraffic {
      * @param startTime the start of tick 0 in nanoseconds, a multiple of one microsecond
      */
     public SkyWatchTraffic(long seed, int rate, int siteCount, long startTime) {
+        this(seed, rate, siteCount, startTime, 0);
+    }
+
+    /** Creates a generator whose noise and storms grow quadratically to {@code rate} in the first {@code rampTickCount} ticks. */
+    public SkyWatchTraffic(long seed, int rate, int siteCount, long startTime, long rampTickCount) {
         if (rate < 0 || siteCount < 1 || startTime % Timestamps.MICROSECOND != 0) {
             throw AustralisException.invalid("traffic needs rate >= 0, siteCount >= 1 and a startTime in whole "
                     + "microseconds, but got rate " + rate + ", siteCount " + siteCount + ", startTime " + startTime);
         }
         this.seed = seed;
         this.rate = rate;
+        this.rampTickCount = rampTickCount;
         this.siteCount = siteCount;
         this.startTime = startTime;
         SplittableRandom random = createRandom(Sequence.CONSTANTS, 0, 0);
@@ -107,8 +114,8 @@ public final class SkyWatchTraffic {
     public Batch generateDetections(int site, long tick) {
         Objects.checkIndex(site, siteCount);
         SplittableRandom random = createRandom(Sequence.NOISE, site, tick);
-        int noiseCount =
-                Distributions.drawPoisson(random, rate * NOISE_RATE_SHARE * siteShares[site] / TICKS_PER_SECOND);
+        int noiseCount = Distributions.drawPoisson(
+                random, computeRate(tick) * NOISE_RATE_SHARE * siteShares[site] / TICKS_PER_SECOND);
         DetectionBuilder builder = new DetectionBuilder(site, noiseCount + 2);
         for (int row = 0; row < noiseCount; row++) {
             builder.appendInCell(
@@ -156,6 +163,10 @@ public final class SkyWatchTraffic {
         return builder.buildWithTimeColumn(0);
     }
 
+    private double computeRate(long tick) {
+        return tick >= rampTickCount ? rate : rate * Math.pow((tick + 1.0) / rampTickCount, 2);
+    }
+
     /** Appends interference at one site: bright, low-DM rows on three sky cells. */
     private void appendStorm(DetectionBuilder builder, int site, long tick) {
         long elapsedTicks = tick - FIRST_STORM_TICK;
@@ -169,7 +180,7 @@ public final class SkyWatchTraffic {
         int[] cells = stormRandom.ints(3, 0, Distributions.CELL_COUNT).toArray();
         int[] beams = Distributions.drawPermutation(stormRandom, BEAMS_PER_SITE);
         SplittableRandom random = createRandom(Sequence.STORM_ROWS, site, tick);
-        int rowCount = Distributions.drawPoisson(random, rate * STORM_RATE_SHARE / TICKS_PER_SECOND);
+        int rowCount = Distributions.drawPoisson(random, computeRate(tick) * STORM_RATE_SHARE / TICKS_PER_SECOND);
         for (int row = 0; row < rowCount; row++) {
             builder.appendInCell(
                     random,

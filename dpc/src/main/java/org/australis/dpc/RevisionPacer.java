@@ -1,0 +1,45 @@
+package org.australis.dpc;
+
+import org.australis.core.time.Timestamps;
+
+/** Coalesces changes of input into few revisions, and bounds the share of a busy node that revisions take. */
+final class RevisionPacer {
+    static final long CHECK_INTERVAL_NANOS = 50 * Timestamps.MILLISECOND;
+
+    /** After a revision, the next waits this many times as long as it took. */
+    private static final int PAUSE_FACTOR = 4;
+
+    private final long deadlineNanos;
+    private boolean hasChanges;
+    private long firstChangeNanos;
+    private long lastChangeNanos;
+    private long startNanos;
+    private long pauseEndNanos;
+
+    RevisionPacer(long deadlineNanos) {
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    void recordLiveChange(long now) {
+        firstChangeNanos = hasChanges ? firstChangeNanos : now;
+        lastChangeNanos = now;
+        hasChanges = true;
+    }
+
+    /** An input that has just returned sends its recent segments in a burst, and one revision after it is enough. */
+    boolean allowsRevision(long now) {
+        return now >= pauseEndNanos
+                && (!hasChanges
+                        || now - lastChangeNanos >= CHECK_INTERVAL_NANOS
+                        || now - firstChangeNanos >= deadlineNanos / 6);
+    }
+
+    void recordStart(long now) {
+        startNanos = now;
+        hasChanges = false;
+    }
+
+    void recordLiveRevisionEnd(long now) {
+        pauseEndNanos = now + Math.min(PAUSE_FACTOR * (now - startNanos), deadlineNanos / 2);
+    }
+}
