@@ -3,6 +3,7 @@ package org.australis.protocol.exchange;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -62,6 +63,7 @@ public final class FeedReceiver {
     private final Listener listener;
     private final BacklogFetcher fetcher;
     private final StallDetector stallDetector = new StallDetector();
+    private final RejectedVersions rejectedVersions = new RejectedVersions();
     private List<String> replicaNames = List.of();
     private List<Upstream> upstreams = List.of();
     private long checkpointTime = Timestamps.BEGINNING;
@@ -106,7 +108,12 @@ public final class FeedReceiver {
         if (mode == Mode.FIRST_HEALTHY) {
             updateHedge(isLagging, Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
         }
-        fetcher.poll(upstreams);
+        for (Segment segment : rejectedVersions.removeDueSegments(endpoint.monotonicNanos())) {
+            updateFeed(segment, () -> feed.replaceSpansLackingInputOf(segment), OriginTimeline.NO_ORIGIN, true);
+        }
+        if (!closed) {
+            fetcher.poll(upstreams);
+        }
     }
 
     /** Tells the producer that it may discard its output before {@code time}. */
@@ -173,21 +180,21 @@ public final class FeedReceiver {
         }
     }
 
-    void acceptLive(Segment segment, long originNanos, boolean isRevision) {
+    void acceptLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
         stallDetector.recordOrigin(originNanos);
         boolean hasTimeToWait = originNanos == OriginTimeline.NO_ORIGIN
                 || endpoint.monotonicNanos() - originNanos < WORSE_SEGMENT_DELAY_NANOS;
         if (!segment.isStable() && hasTimeToWait && isBetterVersionLikely(segment)) {
             endpoint.scheduler()
-                    .schedule(WORSE_SEGMENT_DELAY_NANOS, () -> merge(segment, originNanos, isRevision, true));
+                    .schedule(WORSE_SEGMENT_DELAY_NANOS, () -> mergeLive(sender, segment, originNanos, isRevision));
         } else {
-            merge(segment, originNanos, isRevision, true);
+            mergeLive(sender, segment, originNanos, isRevision);
             fetcher.fetchStable(upstreams);
         }
     }
 
     void acceptFetched(Segment segment) {
-        merge(segment, OriginTimeline.NO_ORIGIN, true, false);
+        updateFeed(segment, () -> feed.accept(segment, true), OriginTimeline.NO_ORIGIN, false);
     }
 
     void acceptProgress(boolean skippedSegments) {
@@ -197,13 +204,23 @@ public final class FeedReceiver {
         fetcher.fetchStable(upstreams);
     }
 
-    private void merge(Segment segment, long originNanos, boolean isRevision, boolean isLive) {
+    private void mergeLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
+        updateFeed(segment, () -> feed.accept(segment, isRevision), originNanos, true);
+        if (!closed
+                && !segment.isStable()
+                && upstreams.size() > 1
+                && !feed.findSpansLackingInputOf(segment).isEmpty()) {
+            rejectedVersions.addSegment(segment, sender, upstreams, endpoint.monotonicNanos());
+        }
+    }
+
+    private void updateFeed(Segment segment, Supplier<List<Span>> update, long originNanos, boolean isLive) {
         if (closed || segment.to() <= feed.getStableFrontier()) {
             return;
         }
         List<Span> changedSpans;
         try {
-            changedSpans = feed.accept(segment, isRevision);
+            changedSpans = update.get();
         } catch (UncheckedIOException | AustralisException exception) {
             close();
             listener.onStorageFailure(exception);
@@ -241,7 +258,10 @@ public final class FeedReceiver {
         }
         if (healthyIndex < upstreams.size()) {
             lastHealthyNanos = now;
-            if (now - lastHedgeNanos > HEDGE_RELEASE_NANOS) {
+            // A member that has restarted does not know when its uncommitted input was sent, so it would hold
+            // that input too long. Once it delivers, the others have delivered everything older.
+            if (now - lastHedgeNanos > HEDGE_RELEASE_NANOS
+                    && upstreams.get(healthyIndex).hasDeliveredSegment()) {
                 subscribeToFirst(healthyIndex + 1);
             }
         } else if (upstreams.size() < replicaNames.size()

@@ -31,6 +31,7 @@ final class Upstream implements SessionHandler {
     private final long createdNanos;
     private boolean hasAnswered;
     private boolean hasEverAnswered;
+    private boolean hasDeliveredSegment;
     private long stableFrontier = Timestamps.BEGINNING;
     private long liveFrontier = Timestamps.BEGINNING;
     private long retainedFrom = Timestamps.BEGINNING;
@@ -85,6 +86,11 @@ final class Upstream implements SessionHandler {
         return failure;
     }
 
+    /** Returns whether a segment has arrived since the session last opened. */
+    boolean hasDeliveredSegment() {
+        return hasDeliveredSegment;
+    }
+
     boolean isConnecting() {
         return !hasEverAnswered && endpoint.monotonicNanos() - createdNanos < CONNECT_GRACE_NANOS;
     }
@@ -132,6 +138,7 @@ final class Upstream implements SessionHandler {
         switch (FeedMessage.read(reader)) {
             case FeedMessage.Data data -> {
                 Segment segment = data.segment();
+                hasDeliveredSegment = true;
                 if (segment.to() > liveFrontier) {
                     liveFrontier = segment.to();
                     absentWeight = MissingInputs.weighAbsentInput(segment.missing());
@@ -142,7 +149,7 @@ final class Upstream implements SessionHandler {
                 long origin = data.originNanos();
                 long localOrigin = origin == OriginTimeline.NO_ORIGIN ? origin : source.toLocalNanos(origin);
                 newestOriginNanos = Math.max(newestOriginNanos, localOrigin);
-                receiver.acceptLive(segment, localOrigin, data.isRevision());
+                receiver.acceptLive(this, segment, localOrigin, data.isRevision());
             }
             case FeedMessage.Progress progress -> {
                 hasAnswered = true;
@@ -167,5 +174,6 @@ final class Upstream implements SessionHandler {
         liveFrontier = Timestamps.BEGINNING;
         retainedFrom = Timestamps.BEGINNING;
         failure = null;
+        hasDeliveredSegment = false;
     }
 }

@@ -95,6 +95,24 @@ public final class Feed {
         return changed.toList();
     }
 
+    /** Returns the parts of a segment's span in which the feed lacks input that the segment has. */
+    public List<Span> findSpansLackingInputOf(Segment segment) {
+        List<Span> spans = new ArrayList<>();
+        for (Segment old : overlay.findOverlapping(segment.from(), segment.to())) {
+            if (MissingInputs.lacksOtherInput(old.missing(), segment.missing())) {
+                spans.add(new Span(Math.max(old.from(), segment.from()), Math.min(old.to(), segment.to())));
+            }
+        }
+        return spans;
+    }
+
+    /** Stores the {@link #findSpansLackingInputOf} a tentative segment, however much else it lacks, and returns them. */
+    public List<Span> replaceSpansLackingInputOf(Segment segment) {
+        List<Span> spans = findSpansLackingInputOf(segment);
+        spans.forEach(span -> store(segment.slice(span.from(), span.to())));
+        return spans;
+    }
+
     /** Returns the parts of the segments in {@code [from, to)}, in time order. Gaps are omitted. */
     public List<Segment> read(long from, long to) {
         List<Segment> segments = new ArrayList<>();

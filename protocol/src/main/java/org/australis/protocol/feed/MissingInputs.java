@@ -47,6 +47,15 @@ public final class MissingInputs {
         return weight;
     }
 
+    /** Returns whether some input is absent according to {@code entries} but not according to {@code others}. */
+    static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) {
+        return entries.stream()
+                .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
+                .anyMatch(entry -> others.stream()
+                        .noneMatch(other -> BY_SUBJECT.compare(entry, other) == 0
+                                && other.sites().containsAll(entry.sites())));
+    }
+
     static void write(WireWriter writer, List<MissingInput> entries) {
         writer.writeList(entries, (target, entry) -> {
             target.writeEnum(entry.cause());
