@@ -38,7 +38,7 @@ class ArchitectureTest {
             "java\\.lang\\.(Thread|Process|ProcessBuilder)(\\$.*)?",
             "java\\.util\\.Timer",
             "java\\.util\\.concurrent\\.(Executors|.*ExecutorService|.*PoolExecutor|ForkJoin.*|ThreadLocalRandom|locks\\..*)",
-            "java\\.net\\.(?!URLEncoder|URLDecoder).*",
+            "java\\.net\\.(?!URLEncoder$).*",
             "java\\.nio\\.(file|channels)\\..*",
             "java\\.io\\.(File.*|RandomAccessFile)",
             "java\\.security\\.SecureRandom",

@@ -18,6 +18,7 @@ import org.australis.engine.Pipeline;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.explain.PlanDescriber;
@@ -148,18 +149,23 @@ final class QueryVerifier implements AutoCloseable {
                     ? TestTables.drawTime(random, 1)
                     : output.times()[random.nextInt(output.rowCount())];
             Batch restarted = runStep(factory, inputs, Timestamps.subtract(from, step.lookback()));
-            assertThat(computeDigest(step, restarted.slice(from, Timestamps.END)))
+            Batch expected = output.slice(from, Timestamps.END);
+            assertThat(computeDigests(step, restarted.slice(from, Timestamps.END), expected))
                     .as("%s restarted for output from %d:%n%s", id, from, description)
-                    .isEqualTo(computeDigest(step, output.slice(from, Timestamps.END)));
+                    .isEqualTo(computeDigests(step, expected, expected));
         }
         return output;
     }
 
-    /** Equal partial states can have different bytes, so they are compared as the final values of their panes. */
-    private long computeDigest(QueryPlan.Step step, Batch output) {
+    /**
+     * Partial states of DISTINCT calls list their values in arrival order, so they are compared as the final values of
+     * their panes: alone, and merged with {@code reference}, which tells apart two sets of equal size.
+     */
+    private List<Long> computeDigests(QueryPlan.Step step, Batch output, Batch reference) {
         if (!(step.root() instanceof PlanNode.WindowAggregate partial)
-                || partial.phase() != PlanNode.WindowAggregate.Phase.PARTIAL) {
-            return RowHash.computeDigest(output);
+                || partial.phase() != PlanNode.WindowAggregate.Phase.PARTIAL
+                || partial.calls().stream().noneMatch(AggregateCall::distinct)) {
+            return List.of(RowHash.computeDigest(output));
         }
         long pane = Timestamps.computeGcd(partial.slide(), partial.size());
         PlanNode merge = new PlanNode.WindowAggregate(
@@ -171,9 +177,12 @@ final class QueryVerifier implements AutoCloseable {
                 partial.delay(),
                 Lists.createRange(1, 1 + partial.keys().size()),
                 partial.calls());
-        Batch values = runStep(PipelineCompiler.compile(merge, options), List.of(output), Timestamps.BEGINNING);
+        PipelineFactory factory = PipelineCompiler.compile(merge, options);
+        Batch values = runStep(factory, List.of(output), Timestamps.BEGINNING);
+        Batch mergedValues =
+                runStep(factory, List.of(Batch.concatenate(List.of(output, reference))), Timestamps.BEGINNING);
         assertThat(values.rowCount()).isEqualTo(output.rowCount());
-        return RowHash.computeDigest(values);
+        return List.of(RowHash.computeDigest(values), RowHash.computeDigest(mergedValues));
     }
 
     private static Batch runStep(PipelineFactory factory, List<Batch> inputs, long from) {

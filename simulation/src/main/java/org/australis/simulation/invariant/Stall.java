@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -14,6 +15,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.history.ClusterSample;
@@ -54,7 +56,10 @@ final class Stall implements Invariant {
         Map<String, Set<String>> formerReplicas = new HashMap<>();
         Reachability reachability = new Reachability(history, subscriber);
         long lastAnyTime = subscriber.getStartTime();
-        Map<String, Long> missingSinceTimes = new HashMap<>();
+        long lastUnreachableTime = subscriber.getStartTime();
+        long lastActivationTime = Timestamps.BEGINNING;
+        Set<String> activeProcesses = history.samples().firstEntry().getValue().activeProcesses();
+        Map<String, Long> missingSinceTimes = new TreeMap<>();
         // A fault begins up to one tick after the last sample without it.
         long boundNanos = subscriber.getQuery().maxDelayNanos() + InputData.TICK_NANOS;
         for (Map.Entry<Integer, ClusterSample> entry : history.samples().entrySet()) {
@@ -69,10 +74,11 @@ final class Stall implements Invariant {
                             history, entry.getKey(), entry.getValue(), subscriber, query, formerReplicas)
                     .findStageSupply(query.stages().size() - 1);
             lastAnyTime = supply.any() ? now : lastAnyTime;
-            // Input is reported as missing by output that is computed without it, which takes other input.
-            missingSinceTimes
-                    .keySet()
-                    .retainAll(reachability.isAnyReachable(entry.getKey()) ? supply.missing() : Set.of());
+            lastActivationTime =
+                    activeProcesses.containsAll(entry.getValue().activeProcesses()) ? lastActivationTime : now;
+            activeProcesses = entry.getValue().activeProcesses();
+            lastUnreachableTime = reachability.isAnyReachable(entry.getKey()) ? lastUnreachableTime : now;
+            missingSinceTimes.keySet().retainAll(supply.missing());
             supply.missing().forEach(name -> missingSinceTimes.putIfAbsent(name, now - InputData.TICK_NANOS));
             // What a source sent before it was cut off may still arrive from the nodes that hold it.
             int dueTick = InputData.getTick(now - boundNanos);
@@ -80,24 +86,41 @@ final class Stall implements Invariant {
                     .filter(site -> !reachability.isCutOff(site, dueTick, dueTick))
                     .mapToObj(Topology::getSourceName)
                     .collect(Collectors.toSet());
-            long lastAllTime = missingSinceTimes.entrySet().stream()
-                    .filter(missing -> !arrivingSources.contains(missing.getKey()))
-                    .map(Map.Entry::getValue)
-                    .reduce(now, Math::min);
             cursor.advanceTo(now);
             QueryEvent.Status status = cursor.getStatus();
             // Input that a paused node had buffered may end a stall that has been reported.
-            lastAnyTime = Math.max(lastAnyTime, cursor.getResumptionTime());
+            if (lastActivationTime > lastAnyTime) {
+                lastAnyTime = Math.max(lastAnyTime, cursor.getResumptionTime());
+            }
             if (now - lastAnyTime >= boundNanos && status.state() != FeedState.STALLED) {
                 return describe("no input", lastAnyTime, now, status);
             }
-            if (now - lastAllTime >= boundNanos
-                    && status.state() != FeedState.STALLED
-                    && (status.state() == FeedState.STABLE || status.missing().isEmpty())) {
-                return describe("only part of the input", lastAllTime, now, status);
+            // Input is named as missing by output that is computed without it, which takes other input.
+            boolean requiresName = now - lastUnreachableTime >= boundNanos;
+            for (Map.Entry<String, Long> missing : missingSinceTimes.entrySet()) {
+                if (now - missing.getValue() >= boundNanos
+                        && !arrivingSources.contains(missing.getKey())
+                        && status.state() != FeedState.STALLED
+                        && (status.state() == FeedState.STABLE
+                                || (requiresName && !isNamed(missing.getKey(), status)))) {
+                    return describe(
+                            "only part of the input, without " + missing.getKey() + ",",
+                            missing.getValue(),
+                            now,
+                            status);
+                }
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether {@code status} lists the source {@code name}, or a fragment, which hides what precedes it. */
+    private static boolean isNamed(String name, QueryEvent.Status status) {
+        return status.missing().stream()
+                .anyMatch(missing -> !missing.fragment().isEmpty()
+                        || missing.sites().stream()
+                                .anyMatch(site -> Topology.getSourceName(Integer.parseInt(site))
+                                        .equals(name)));
     }
 
     private static Optional<String> describe(String subject, long sinceTime, long now, QueryEvent.Status status) {

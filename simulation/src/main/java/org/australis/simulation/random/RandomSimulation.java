@@ -1,8 +1,10 @@
 package org.australis.simulation.random;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,10 +57,11 @@ public final class RandomSimulation {
         try {
             Topology topology = new Topology(random.nextInt(2, 6), random.nextInt(2, 4), random.nextInt(1, 3));
             script.add(topology.toString());
-            configureNetwork(topology);
+            Map<List<String>, Long> roundTrips = drawRoundTrips(topology);
             List<QuerySpec> queries = IntStream.range(0, random.nextInt(1, 5))
                     .mapToObj(this::drawQuery)
                     .toList();
+            configureNetwork(roundTrips, queries);
             int lateSiteCount = random.nextInt(3) == 0 ? random.nextInt(1, Math.min(4, topology.getSiteCount())) : 0;
             Simulation simulation =
                     new Simulation(world, topology, queries, topology.getSiteCount() - lateSiteCount, retentionNanos);
@@ -83,14 +86,23 @@ public final class RandomSimulation {
         }
     }
 
-    private void configureNetwork(Topology topology) {
+    /** Draws round trips of up to 140 ms, above which the planner refuses some placements of a 1 s bound. */
+    private Map<List<String>, Long> drawRoundTrips(Topology topology) {
+        Map<List<String>, Long> roundTrips = new LinkedHashMap<>();
         List<String> regions = topology.listRegions();
         for (int first = 0; first < regions.size(); first++) {
             for (int second = 0; second < first; second++) {
-                world.getNetwork()
-                        .setRoundTrip(regions.get(first), regions.get(second), random.nextInt(10, 140) * MILLISECOND);
+                roundTrips.put(List.of(regions.get(first), regions.get(second)), random.nextInt(10, 140) * MILLISECOND);
             }
         }
+        return roundTrips;
+    }
+
+    /** Without a 1 s bound, the round trips are scaled up to the 250 ms of the benchmark's ring. */
+    private void configureNetwork(Map<List<String>, Long> roundTrips, List<QuerySpec> queries) {
+        boolean hasTightBound = queries.stream().anyMatch(query -> query.maxDelayNanos() <= Timestamps.SECOND);
+        roundTrips.forEach((link, roundTrip) -> world.getNetwork()
+                .setRoundTrip(link.getFirst(), link.getLast(), hasTightBound ? roundTrip : roundTrip * 250 / 140));
     }
 
     private QuerySpec drawQuery(int index) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
@@ -63,6 +64,16 @@ class InvariantTest {
     void missingStatusViolatesStall() {
         receipts.removeIf(receipt -> receipt.event() instanceof QueryEvent.Status);
         assertViolation("Stall", "only part of the input");
+    }
+
+    @Test
+    void statusThatNamesAnotherSiteViolatesStall() {
+        MissingInput otherSite = new MissingInput(MissingInput.Cause.ABSENT, "events", "r3", List.of("2"), "", 0);
+        receipts.replaceAll(receipt -> receipt.event() instanceof QueryEvent.Status status
+                        && !status.missing().isEmpty()
+                ? new Receipt(receipt.time(), new QueryEvent.Status(status.state(), List.of(otherSite)), receipt.rows())
+                : receipt);
+        assertViolation("Stall", "without source-1");
     }
 
     @Test
