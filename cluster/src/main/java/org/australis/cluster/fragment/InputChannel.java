@@ -15,21 +15,25 @@ final class InputChannel implements FragmentInput.Channel {
     private final int port;
     private final Feed feed;
     private final FeedReceiver receiver;
-    private final MissingInput producer;
+    private final Supplier<MissingInput> producerSupplier;
     private final Supplier<List<String>> replicaSupplier;
 
     /**
      * Creates a channel.
      *
-     * @param producer describes the producer as absent
+     * @param producerSupplier describes the producer as absent
      * @param replicaSupplier reads the producer's replicas from the catalog, in order of preference
      */
     InputChannel(
-            int port, Feed feed, FeedReceiver receiver, MissingInput producer, Supplier<List<String>> replicaSupplier) {
+            int port,
+            Feed feed,
+            FeedReceiver receiver,
+            Supplier<MissingInput> producerSupplier,
+            Supplier<List<String>> replicaSupplier) {
         this.port = port;
         this.feed = feed;
         this.receiver = receiver;
-        this.producer = producer;
+        this.producerSupplier = producerSupplier;
         this.replicaSupplier = replicaSupplier;
     }
 
@@ -46,7 +50,7 @@ final class InputChannel implements FragmentInput.Channel {
     }
 
     MissingInput describeAbsence() {
-        return producer.withSince(feed.getStableFrontier());
+        return producerSupplier.get().withSince(feed.getStableFrontier());
     }
 
     @Override

@@ -37,6 +37,9 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
 
     private static final long MIN_FAILOVER_DEADLINE_NANOS = 1200 * Timestamps.MILLISECOND;
 
+    /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
+    private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
+
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final DeployedQuery query;
@@ -49,6 +52,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     private final List<MissingInput> emptyScans = new ArrayList<>();
 
     private final Map<Integer, Long> membershipVersionsByScan = new TreeMap<>();
+    private final Map<Integer, ScanSites> sitesByScan = new TreeMap<>();
     private final SUnion union;
 
     /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
@@ -207,7 +211,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                     port,
                     new FeedId.Stage(id.queryId(), stage, partition, id.partition()),
                     FeedReceiver.Mode.ALL_REPLICAS,
-                    query.describeFragment(MissingInput.Cause.ABSENT, stage, partition),
+                    () -> query.describeFragment(MissingInput.Cause.ABSENT, stage, partition),
                     () -> query.getReplicas(stage, partition));
         }
     }
@@ -216,20 +220,15 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         TableEntry table = query.getTable(scan);
         String tableName = query.getScan(scan).table();
         membershipVersionsByScan.put(scan, table.membershipVersion());
-        Map<String, Set<String>> sitesByRegion = new TreeMap<>();
+        Set<String> regions = getSitesByRegion(scan).keySet();
         Map<String, Integer> streamCountsByRegion = new HashMap<>();
         for (TableEntry.Stream stream : table.streams()) {
             streamCountsByRegion.merge(stream.region(), 1, Integer::sum);
-            if (query.readsStream(scan, stream, table.membershipVersion())) {
-                sitesByRegion
-                        .computeIfAbsent(stream.region(), _ -> new LinkedHashSet<>())
-                        .add(stream.getSiteOrName());
-            }
         }
-        if (sitesByRegion.isEmpty()) {
+        if (regions.isEmpty()) {
             emptyScans.add(new MissingInput(MissingInput.Cause.ABSENT, tableName, "", List.of(), "", start));
         }
-        sitesByRegion.forEach((region, sites) -> addChannel(
+        regions.forEach(region -> addChannel(
                 port,
                 new FeedId.Scan(
                         id.queryId(),
@@ -239,19 +238,43 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                         table.membershipVersion(),
                         streamCountsByRegion.getOrDefault(region, 0)),
                 FeedReceiver.Mode.FIRST_HEALTHY,
-                new MissingInput(MissingInput.Cause.ABSENT, tableName, region, List.copyOf(sites), "", start),
+                () -> new MissingInput(
+                        MissingInput.Cause.ABSENT,
+                        tableName,
+                        region,
+                        List.copyOf(getSitesByRegion(scan).getOrDefault(region, Set.of())),
+                        "",
+                        start),
                 () -> listMembersByPreference(new PartitionId(tableName, region))));
+    }
+
+    /** A site can join a region without a fence, and so without new channels. */
+    private Map<String, Set<String>> getSitesByRegion(int scan) {
+        TableEntry table = query.getTable(scan);
+        ScanSites sites = sitesByScan.get(scan);
+        if (sites == null || sites.streamCount() != table.streams().size()) {
+            sites = new ScanSites(table.streams().size(), new TreeMap<>());
+            for (TableEntry.Stream stream : table.streams()) {
+                if (query.readsStream(scan, stream, table.membershipVersion())) {
+                    sites.sitesByRegion()
+                            .computeIfAbsent(stream.region(), _ -> new LinkedHashSet<>())
+                            .add(stream.getSiteOrName());
+                }
+            }
+            sitesByScan.put(scan, sites);
+        }
+        return sites.sitesByRegion();
     }
 
     private void addChannel(
             int port,
             FeedId feedId,
             FeedReceiver.Mode mode,
-            MissingInput producer,
+            Supplier<MissingInput> producerSupplier,
             Supplier<List<String>> replicaSupplier) {
         Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), start);
         channels.add(new InputChannel(
-                port, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producer, replicaSupplier));
+                port, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producerSupplier, replicaSupplier));
     }
 
     /**
