@@ -58,7 +58,6 @@ final class Stall implements Invariant {
         long lastAnyTime = subscriber.getStartTime();
         long lastUnreachableTime = subscriber.getStartTime();
         long lastActivationTime = Timestamps.BEGINNING;
-        Set<String> activeProcesses = history.samples().firstEntry().getValue().activeProcesses();
         Map<String, Long> missingSinceTimes = new TreeMap<>();
         // A fault begins up to one tick after the last sample without it.
         long boundNanos = subscriber.getQuery().maxDelayNanos() + InputData.TICK_NANOS;
@@ -74,9 +73,13 @@ final class Stall implements Invariant {
                             history, entry.getKey(), entry.getValue(), subscriber, query, formerReplicas)
                     .findStageSupply(query.stages().size() - 1);
             lastAnyTime = supply.any() ? now : lastAnyTime;
-            lastActivationTime =
-                    activeProcesses.containsAll(entry.getValue().activeProcesses()) ? lastActivationTime : now;
-            activeProcesses = entry.getValue().activeProcesses();
+            // A restarted process is active from the second sample after its start, so this looks one sample ahead.
+            Set<String> nextActiveProcesses = history.samples()
+                    .getOrDefault(entry.getKey() + 1, entry.getValue())
+                    .activeProcesses();
+            if (!entry.getValue().activeProcesses().containsAll(nextActiveProcesses)) {
+                lastActivationTime = now;
+            }
             lastUnreachableTime = reachability.isAnyReachable(entry.getKey()) ? lastUnreachableTime : now;
             missingSinceTimes.keySet().retainAll(supply.missing());
             supply.missing().forEach(name -> missingSinceTimes.putIfAbsent(name, now - InputData.TICK_NANOS));
