@@ -1,0 +1,83 @@
+# Independent check of the promises
+
+## Problem
+
+The simulation and the Sky Watch gate were written with the engine, and the simulation takes its expected rows from the
+engine. `bench faults` ([manual](../docs/history-checker.md)) was written from the design, the interface and the user docs,
+before its author had read the engine's source.
+
+## What the documents promise
+
+| Promise | Check |
+|---|---|
+| Stable output depends only on the SQL and the input, whatever the placement, parallelism or fault. Equal rows count separately. | `STABLE_OUTPUT` |
+| It is ordered by result time and values, contiguous, never retracted, skipped or repeated, and ends when the streams close. | `STABLE_OUTPUT` |
+| A subscriber resumes at any node from its last stable `to`. The record survives a restart of all nodes. | `STABLE_OUTPUT`, over HTTP and in the replay |
+| An acknowledged row survives while one replica of each stage does. An identical resend is acknowledged. | `STABLE_OUTPUT`, `ACKNOWLEDGEMENT` |
+| A tentative span is undone before it is replaced, the replacement follows at once, and newer spans stay valid. | `UNDO_PROTOCOL` |
+| A tentative row is true for a subset of the input. | `TENTATIVE_TRUTH` |
+| Tentative output names what is missing. | `MISSING_INPUT` |
+| Rows over reachable input arrive within `max_delay`, also during a correction. | `FRESHNESS` |
+| Jitter causes no tentative output. A query that reads nothing from a failed part is stable within 5 s. | `ISOLATION` |
+| A correction takes 15 s after a region split, and otherwise 30 s. | `CORRECTION` |
+| `stalled` or `tentative` is reported within `max_delay`. There is an event every second. | `STATUS` |
+| Bad input gets position and cause, and stops no node. Listeners are on loopback and need the token. | Separate requests, below; `NODE_SURVIVAL` |
+
+Not checked here: paused streams, retention, restarts of a source, replacement of a replica after 60 s, power loss, row
+ids, server-sent events, outer joins, `DOUBLE` values, and the freshness of tentative rows that are not in the final result.
+
+## Runs
+
+All have 3 regions of 3 nodes and 10,000 rows/s, at the lowest priority on 8 cores that benchmarks and builds also used.
+Seeds 1 to 5 ran on earlier commits than seeds 6 and 7.
+
+| Seed | Input rows | Faults | Safety violations | Freshness | Isolation | Correction | Status | Worst latency | Worst correction |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | 574,262 | 3 | 0 | 53 | 0 | 0 | 0 | 6.7 s | 2.4 s |
+| 2 | 1,936,067 | 9 | 0 | 1,389 | 39 | 0 | 2 | 36.0 s | 8.9 s |
+| 3 | 2,096,980 | 10 | 0 | 808 | 0 | 0 | 0 | 25.1 s | 27.1 s |
+| 4 | 2,114,844 | 12 | 0 | 474 | 3 | 0 | 0 | 14.9 s | 15.8 s |
+| 5 | 1,946,889 | 11 | 0 | 178 | 2 | 0 | 4 | 13.9 s | 9.5 s |
+| 6 | 1,616,390 | 4 | 0 | 2,479 | 5 | 33 | 0 | 52.1 s | 53.8 s |
+| 7 | 1,080,716 | 5 | 0 | 9 | 0 | 0 | 2 | 4.5 s | 6.9 s |
+
+**No run passed its time bounds, and none had an idle machine throughout.** Most violations coincide with saturated cores
+and with event-loop stalls in the nodes' logs. The cores were half idle for the first 85 s of seed 5, and its five faults in that time made
+no row late. Seed 7 had spare cores except during restarts; its late rows all follow a `KILL_ALL`.
+
+## Findings
+
+| Finding | Evidence | State |
+|---|---|---|
+| A site that joined a region without a fence was not named in `missing` when the region was cut off. A stage fixed the names when it created the channel. | The tightened `Stall` invariant, random seeds 7 and 30 | Fixed |
+| In a one-way split of another region, a regional query is stable only after 5.5 s. Its ingest primary proposed to replace the remote member after about 5 s instead of 2 s. The likely cause is that it still hears that member's heartbeats. | Seed 5 at 21.7 s, with idle cores; seed 6 | Open |
+| While all nodes restart, a subscriber goes from `stalled` to `stable` and then to `tentative`. In seed 5 it was `stable` for 100 ms, 20 s behind. | Seeds 5 and 7 | Open |
+| After all nodes restart, rows sent once every node listens are late. Nine cold JVMs saturate the 8 cores then. | Seeds 3 to 7 | Open |
+| In a one-way split, a stage in the cut-off region used a version that lacked its own region's rows, which came after 4.4 s. | Seed 2 at 119.6 s | Not seen in seed 5 |
+| When a region dies, healthy regions that had their remote ingest member there hold rows until the deadline. The set change stalls loops for 200 to 500 ms at about that moment, which exceeds the 300 ms of slack. | Seeds 1 and 4, on busy cores | Not seen in seed 7 |
+| A region that is split about 10 s after it returned from erasure delivers its own rows late. Its ingest members had only just moved back. The checker does not model their placement, so it may demand too much here. | Seed 5 at 178.9 s | Undecided |
+
+One fault of the checker: under load the status omitted some replicas, so a query with none listed counted as always
+reachable (seeds 1 to 3). It now waits for a status from every node.
+
+## Bad input
+
+About 30 bad statements, 25 bad HTTP bodies and paths, 9 bad files and 17 bad handshakes and frames went to a cluster of two nodes. No node
+stopped. Statements, rows and files got a position and a cause. A malformed frame closes its connection, and the log names
+the byte and the cause. All six listeners were on 127.0.0.1, and the HTTP and binary ports refused a wrong token. The token
+check of the emulator's control port was only read in the source; its SOCKS5 ports take no token.
+
+Two small defects remain. A UTF-16 file is reported as a header without the columns, not as a wrong encoding. A frame with
+an excessive length closes the connection without a warning in the log.
+
+## Review of changed tests
+
+| Change | Verdict | Now |
+|---|---|---|
+| `QueryVerifier` compared the merged values of partial states | Too loose: two `DISTINCT` sets of equal size, or two averages of different counts, were equal. | Bytes are compared unless a call is `DISTINCT`. Such states are also merged with the expected ones, which tells the sets apart. |
+| `Stall` tracks each source, and excuses input that is still arriving | Sound, but any non-empty `missing` passed. | The status must name the source or a fragment. This found the first defect above. |
+| `Stall` demanded nothing while no other input was reachable | Too loose: `stable` passed. | Only the name is excused. |
+| `Stall` restarted its timeout at any output after `stalled` | Too loose: the system could excuse itself. | Only after a process has resumed or restarted. |
+| `Freshness`: the slide of the hopping window, queued frames on a slow link, a query created with a backlog | Sound, judged by reading. | Unchanged. It also excuses a node for 5 s after a restart or pause, which the promise does not state; `bench faults` has no such allowance. |
+| Round trips of at most 140 ms | Sound for a 1 s bound, which the planner may refuse, but no random seed had the ring's 250 ms. | Seeds without a 1 s bound scale to 250 ms. |
+| `URLEncoder` is exempt from the `java.net` rule | Sound, since it does no I/O. The pattern also exempted the unused `URLDecoder`. | Exactly `URLEncoder`. |
