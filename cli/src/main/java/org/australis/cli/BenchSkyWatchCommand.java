@@ -55,8 +55,8 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             paramLabel = "DURATION",
             converter = Converters.SecondsConverter.class,
             description =
-                    "How long the rate rises before the warm-up, while the JVMs compile. Its latencies count. Default: 40s.")
-    Duration ramp = Duration.ofSeconds(40);
+                    "How long the rate rises before the warm-up, while the JVMs compile. Its latencies count. Default: 10s.")
+    Duration ramp = Duration.ofSeconds(10);
 
     @Option(
             names = "--warmup",

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Fragment {
     /** Covers the time that a consumer takes to reconnect after healing. It fetches older output as backlog. */
-    private static final long INITIAL_HISTORY_NANOS = 2 * Timestamps.SECOND;
+    private static final long INITIAL_HISTORY_NANOS = 2500 * Timestamps.MILLISECOND;
 
     private static final long BLOCKED_NANOS = Timestamps.SECOND;
     /** If all input is arriving, a stable lane that stands still is usually waiting for a backlog that is about to commit. */
@@ -148,10 +148,12 @@ public final class Fragment {
         long overdueFrontier = timeline.getOverdueFrontier();
         // Once the input is stable and current again, a lane that followed it through the recent history would end
         // last.
-        boolean hasRecovered = tentativeLane != null
-                && stableLane.getOutputFrontier() < overdueFrontier
-                && stableFrontier >= overdueFrontier;
-        long frontier = hasRecovered ? stableFrontier : Math.min(stableFrontier, getLiveFrom());
+        long frontier = Math.min(stableFrontier, getLiveFrom());
+        if (tentativeLane != null
+                && stableLane.getOutputFrontier() <= getLiveFrom()
+                && stableFrontier >= overdueFrontier) {
+            frontier = Math.max(frontier, Math.min(stableFrontier, tentativeLane.getOutputFrontier()));
+        }
         if (frontier > stableLane.getOutputFrontier()) {
             stableLane = Lane.createEmpty(program, frontier);
             onStableAdvance();
@@ -192,9 +194,12 @@ public final class Fragment {
         if (closed || foregroundScheduled) {
             return;
         }
-        if (findForegroundWork() != null) {
+        Work work = findForegroundWork();
+        if (work != null) {
             foregroundScheduled = true;
-            environment.scheduler().executeComputation(() -> {
+            // A fraction of the deadline puts tight queries first without starving the others.
+            long timeoutNanos = timeline.getDeadlineNanos() / (work == Work.REVISION ? 6 : 8);
+            environment.scheduler().executeComputation(timeoutNanos, () -> {
                 foregroundScheduled = false;
                 runWork(findForegroundWork());
             });

@@ -39,6 +39,11 @@ public interface FragmentInput {
         return limit;
     }
 
+    /** Returns the rows of a span from a batch that {@link #read} has passed. It may be called on another thread. */
+    default Batch selectRows(Batch rows, long from, long to) {
+        return rows;
+    }
+
     /** Passes the best known rows of {@code [from, to)} and their ports to {@code sink}, and returns what keeps them from being stable. */
     List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink);
 }

@@ -109,7 +109,7 @@ public final class Lane {
         Pipeline operators = getPipeline();
         interrupted = true;
         return () -> {
-            batches.forEach(batch -> operators.accept(batch.port(), batch.rows()));
+            batches.forEach(batch -> operators.accept(batch.port(), input.selectRows(batch.rows(), from, to)));
             Batch rows = operators.advance(to);
             cursor = to;
             interrupted = false;

@@ -52,12 +52,13 @@ final class NettyEventLoop implements Scheduler {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final ArrayDeque<Runnable> networkEvents = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> computations = new ArrayDeque<>();
+    private final OrderedTasks computations = new OrderedTasks();
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
     private final OrderedTasks timers = new OrderedTasks();
     private final OrderedTasks backgroundTasks = new OrderedTasks();
     private long lastBackgroundNanos;
     private long lastWakeUpNanos;
+    private long coalescingResumeNanos;
     private final AtomicInteger offloadedCount = new AtomicInteger();
     private volatile boolean stopRequested;
     private volatile @Nullable Throwable failure;
@@ -124,6 +125,11 @@ final class NettyEventLoop implements Scheduler {
         networkEvents.add(event);
     }
 
+    /** Polls without pauses for a moment, because a large transfer takes many polls. */
+    void suspendCoalescing() {
+        coalescingResumeNanos = clock.monotonicNanos() + 4 * MIN_WAKE_UP_INTERVAL_NANOS;
+    }
+
     /** Runs {@code flush} at the end of this turn. */
     void queueFlush(Runnable flush) {
         flushes.add(flush);
@@ -136,9 +142,9 @@ final class NettyEventLoop implements Scheduler {
     }
 
     @Override
-    public void executeComputation(Runnable task) {
+    public void executeComputation(long timeoutNanos, Runnable task) {
         requireLoopThread();
-        computations.add(task);
+        computations.add(Timestamps.add(clock.monotonicNanos(), timeoutNanos), task);
     }
 
     @Override
@@ -210,7 +216,7 @@ final class NettyEventLoop implements Scheduler {
             ioLoop.runNow();
             return;
         }
-        if (offloadedCount.get() == 0) {
+        if (offloadedCount.get() == 0 && lastWakeUpNanos >= coalescingResumeNanos) {
             LockSupport.parkNanos(lastWakeUpNanos + MIN_WAKE_UP_INTERVAL_NANOS - clock.monotonicNanos());
         }
         long waitNanos = Math.min(timers.getFirstKey() - clock.monotonicNanos(), MAX_WAIT_NANOS);
@@ -278,7 +284,7 @@ final class NettyEventLoop implements Scheduler {
     private void runComputations() {
         long endNanos = clock.monotonicNanos() + COMPUTATION_PHASE_NANOS;
         do {
-            runTask(computations.remove());
+            runTask(computations.removeFirst());
         } while (!computations.isEmpty() && clock.monotonicNanos() < endNanos);
     }
 

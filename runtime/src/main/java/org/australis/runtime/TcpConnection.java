@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A TCP connection whose frames are a big-endian int32 length and that many bytes. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write or close to exceptionCaught.
 final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implements Transport.Connection {
+    private static final int BULK_FRAME_BYTES = 256 << 10;
     /** How long a closed connection may keep sending its queued frames. */
     private static final long LINGER_NANOS = 5 * Timestamps.SECOND;
 
@@ -116,6 +117,9 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf buffer) {
         byte[] frame = ByteBufUtil.getBytes(buffer);
+        if (frame.length >= BULK_FRAME_BYTES) {
+            loop.suspendCoalescing();
+        }
         loop.queueNetworkEvent(() -> {
             if (handler != null) {
                 handler.onFrame(frame);

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * the recomputations move through the log together, and each block is read and decoded once.
  */
 final class RecomputationQueue {
-    /** Large enough that the hand-over between threads and the message cost little. */
-    private static final int BLOCK_ROW_COUNT = 32_768;
+    /** Each block costs a few turns of a busy event loop, whatever its size. */
+    private static final int BLOCK_ROW_COUNT = 98_304;
 
     private static final int MAX_BLOCK_COUNT = 2;
 
@@ -94,13 +94,13 @@ final class RecomputationQueue {
 
         @Override
         public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
-            Batch rows = block.span().equals(new Span(from, to))
-                    ? block.rows()
-                    : block.rows().slice(from, to);
-            if (!rows.isEmpty()) {
-                sink.accept(rows, 0);
-            }
+            sink.accept(block.rows(), 0);
             return List.of();
+        }
+
+        @Override
+        public Batch selectRows(Batch rows, long from, long to) {
+            return block.span().equals(new Span(from, to)) ? rows : rows.slice(from, to);
         }
     }
 

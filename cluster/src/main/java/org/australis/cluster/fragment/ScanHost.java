@@ -78,7 +78,13 @@ final class ScanHost {
     void poll() {
         long now = endpoint.monotonicNanos();
         recomputations.releaseBlocks();
-        inputs.values().forEach(ScanInput::updateStall);
+        for (ScanInput input : List.copyOf(inputs.values())) {
+            // Consumers wait at a remote member while its region is cut off. After healing they return to the home
+            // members.
+            if (input.updateStall(now) && !input.getKey().partition().region().equals(endpoint.region())) {
+                input.onReset();
+            }
+        }
         scans.forEach((key, scan) -> {
             if (scan.hasSubscribers()) {
                 lastUseNanos.put(key, now);
@@ -134,7 +140,7 @@ final class ScanHost {
                             .equals(key)));
             inputs.put(key, input);
             input.start();
-            input.updateStall();
+            input.updateStall(endpoint.monotonicNanos());
         }
         return input;
     }

@@ -39,6 +39,8 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             long deadlineNanos,
             long boundaryGrid) {}
 
+    private static final long LONG_STALL_NANOS = 3 * Timestamps.SECOND;
+
     private record StreamChannel(PartitionView.StreamView stream) implements Channel {
         @Override
         public long getStableFrontier() {
@@ -60,12 +62,14 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     private final Map<Span, List<MissingInput>> missingBySpan = new HashMap<>();
     private List<MissingInput> stalledOn = List.of();
+    private long lastInputNanos;
     private final Runnable resetListener;
 
     ScanInput(Environment environment, Key key, PartitionView view, Runnable resetListener) {
         this.key = key;
         this.view = view;
         this.resetListener = resetListener;
+        lastInputNanos = environment.clock().monotonicNanos();
         channels = key.streamIndexes().stream()
                 .mapToObj(index -> new StreamChannel(view.getStreams().get(index)))
                 .toList();
@@ -98,12 +102,16 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         return stalledOn;
     }
 
-    void updateStall() {
+    /** Returns true if a long stall has just ended. */
+    boolean updateStall(long now) {
+        boolean wasLongStall = !stalledOn.isEmpty() && now - lastInputNanos > LONG_STALL_NANOS;
         Predicate<PartitionView.StreamView> isOpen = stream -> stream.getCommittedFrontier() != Timestamps.END;
         boolean receivesInput = channels.stream()
                 .anyMatch(channel ->
                         isOpen.test(channel.stream()) && channel.stream().isSourceResponsive());
         stalledOn = receivesInput ? List.of() : describeStreams(MissingInput.Cause.ABSENT, isOpen);
+        lastInputNanos = receivesInput ? now : lastInputNanos;
+        return wasLongStall && receivesInput;
     }
 
     MissingInput describeBacklog() {

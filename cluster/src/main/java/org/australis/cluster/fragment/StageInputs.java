@@ -54,6 +54,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     private final Map<Integer, Long> membershipVersionsByScan = new TreeMap<>();
     private final Map<Integer, ScanSites> sitesByScan = new TreeMap<>();
     private final SUnion union;
+    private final IsolationDetector isolation;
 
     /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
     StageInputs(
@@ -69,6 +70,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         this.id = id;
         this.start = start;
         this.failureListener = failureListener;
+        isolation = new IsolationDetector(endpoint.monotonicNanos(), endpoint.environment().random());
         directory = id.toDirectory() + "/spool";
         endpoint.storage().delete(directory);
         union = new SUnion(
@@ -101,6 +103,12 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     void poll() {
+int unreachableCount = 0; int uncommittedCount = 0;
+ for (InputChannel channel : channels) {
+  if (!channel.getReceiver().isAnyReplicaResponsive()) { unreachableCount++; }
+  else if (channel.getReceiver().isProducerTentative()) { uncommittedCount++; } }
+ boolean isPostponed = isolation.update(endpoint.monotonicNanos(), channels.size(), unreachableCount, uncommittedCount);
+        channels.forEach(channel -> channel.getReceiver().setFetchPostponed(isPostponed));
         long deadlineNanos = query.getEntry().stages().get(id.stage()).deadlineNanos();
         for (InputChannel channel : channels) {
             channel.getReceiver()

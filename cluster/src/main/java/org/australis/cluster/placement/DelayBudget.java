@@ -9,13 +9,19 @@ import org.australis.engine.plan.QueryPlan;
  * reach the farthest subscriber over the slowest choice of replicas. Its deadline is the bound minus slack and reserve.
  */
 final class DelayBudget {
-    private static final long MAX_SLACK_NANOS = 300 * Timestamps.MILLISECOND;
+    private static final long BASE_SLACK_NANOS = 300 * Timestamps.MILLISECOND;
     private static final long SLACK_PERCENT = 30;
+    /** At a deadline a stage processes all the input that it has held, which takes longer the longer it has waited. */
+    private static final long MIN_SLACK_PERCENT = 20;
+
     private static final long JITTER_PERCENT = 10;
     private static final long HOP_PROCESSING_NANOS = 40 * Timestamps.MILLISECOND;
 
     /** How far a deadline must be above the age of healthy input, so that ordinary jitter is not tentative. */
     private static final long JITTER_MARGIN_NANOS = 150 * Timestamps.MILLISECOND;
+
+    /** Well above the age at which input commits, on any link. */
+    private static final long AMPLE_SCAN_DEADLINE_NANOS = 800 * Timestamps.MILLISECOND;
 
     private static final long ROUNDING_NANOS = 10 * Timestamps.MILLISECOND;
 
@@ -58,19 +64,25 @@ final class DelayBudget {
         return subtractSlack(maxDelayNanos) - stageReserveNanos[stage];
     }
 
+    /** A consumer holds tentative input until its own deadline, so a scan gains nothing by using all of its budget. */
     long getScanDeadlineNanos(int scan, long maxDelayNanos) {
-        return subtractSlack(maxDelayNanos) - scanReserveNanos[scan];
+        long budgetNanos = subtractSlack(maxDelayNanos) - scanReserveNanos[scan];
+        return Math.min(budgetNanos, Math.max(budgetNanos / 2, AMPLE_SCAN_DEADLINE_NANOS));
     }
 
     /** Returns the smallest bound at which healthy input meets every deadline, rounded up to 10 ms. */
     long getSmallestMaxDelayNanos() {
-        long boundNanos =
-                Math.min(requiredNanos + MAX_SLACK_NANOS, Math.ceilDiv(requiredNanos * 100, 100 - SLACK_PERCENT));
+        long boundNanos = Math.max(
+                Math.ceilDiv(requiredNanos * 100, 100 - MIN_SLACK_PERCENT),
+                Math.min(requiredNanos + BASE_SLACK_NANOS, Math.ceilDiv(requiredNanos * 100, 100 - SLACK_PERCENT)));
         return Math.ceilDiv(boundNanos, ROUNDING_NANOS) * ROUNDING_NANOS;
     }
 
     private static long subtractSlack(long maxDelayNanos) {
-        return maxDelayNanos - Math.min(MAX_SLACK_NANOS, maxDelayNanos * SLACK_PERCENT / 100);
+        return maxDelayNanos
+                - Math.max(
+                        maxDelayNanos / 100 * MIN_SLACK_PERCENT,
+                        Math.min(BASE_SLACK_NANOS, maxDelayNanos * SLACK_PERCENT / 100));
     }
 
     /** Only scans can miss a deadline when healthy: each later deadline rises by more than the path to it takes. */

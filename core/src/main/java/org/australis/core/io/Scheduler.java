@@ -14,10 +14,10 @@ public interface Scheduler {
     void execute(Runnable task);
 
     /**
-     * Runs computation on live input. Such tasks run in order of submission, in slices between which network events and
+     * Runs computation on live input. The task with the earliest deadline runs first, in slices between which network events and
      * other tasks are served, so an overloaded node still commits input and answers heartbeats.
      */
-    default void executeComputation(Runnable task) {
+    default void executeComputation(long timeoutNanos, Runnable task) {
         execute(task);
     }
 

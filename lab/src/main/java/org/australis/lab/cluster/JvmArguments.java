@@ -1,7 +1,5 @@
 package org.australis.lab.cluster;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,18 +12,9 @@ final class JvmArguments {
 
     /**
      * The optimizing compiler takes over 20 CPU-seconds per node, during which the node runs slow profiled code. Where
-     * nodes share fewer cores than this, it compiles only the operators' loops. See journal/cold-start-and-overload.md.
+     * nodes share fewer cores than this, they use the quick compiler only. See journal/cold-start-and-overload.md.
      */
     private static final int MIN_CORES_PER_OPTIMIZING_JVM = 2;
-
-    private static final String DIRECTIVES_FILE = "compiler-directives.json";
-    private static final String DIRECTIVES = """
-            [{"match": ["org/australis/engine/aggregate/*.*", "org/australis/engine/state/*.*",
-                        "org/australis/engine/rank/*.*", "org/australis/engine/join/*.*",
-                        "org/australis/engine/expression/GeneratedKernel*.*", "org/australis/core/batch/*.*"],
-              "c2": {"Exclude": false}},
-             {"match": "*.*", "c2": {"Exclude": true}}]
-            """;
 
     private static final List<String> COMMON_OPTIONS = List.of(
             "-XX:+UseSerialGC",
@@ -35,11 +24,6 @@ final class JvmArguments {
             "--enable-native-access=ALL-UNNAMED");
 
     private JvmArguments() {}
-
-    /** Writes the file that {@link #createForNode} refers to. */
-    static void writeCompilerDirectives(Path clusterDirectory) throws IOException {
-        Files.writeString(clusterDirectory.resolve(DIRECTIVES_FILE), DIRECTIVES);
-    }
 
     /** Returns the name of a node's garbage collection log, in the log directory. */
     static String formatGcLogName(String nodeName) {
@@ -63,9 +47,7 @@ final class JvmArguments {
         }
         if (options.regionCount() * options.nodesPerRegion() * MIN_CORES_PER_OPTIMIZING_JVM
                 > Runtime.getRuntime().availableProcessors()) {
-            arguments.addAll(List.of(
-                    "-XX:+UnlockDiagnosticVMOptions",
-                    "-XX:CompilerDirectivesFile=" + clusterDirectory.resolve(DIRECTIVES_FILE)));
+            arguments.add("-XX:TieredStopAtLevel=1");
         }
         arguments.addAll(options.jvmOptions());
         arguments.addAll(List.of(NODE_MAIN_CLASS, "--cluster", clusterDirectory.toString(), "--name", nodeName));

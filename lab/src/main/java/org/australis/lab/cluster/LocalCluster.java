@@ -121,7 +121,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void startProcesses() throws IOException {
-        JvmArguments.writeCompilerDirectives(directory.path());
+
         if (options.wanProfile() != WanProfile.OFF) {
             startJvm(EMULATOR_NAME, JvmArguments.createForEmulator(directory.path()));
             waitUntilListening(EMULATOR_NAME, WanSettings.read(directory.path()).controlPort());

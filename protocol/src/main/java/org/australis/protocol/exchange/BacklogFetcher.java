@@ -42,6 +42,7 @@ final class BacklogFetcher implements SessionHandler {
     private @Nullable Session session;
     private FeedRequest.@Nullable Fetch request;
     private boolean isTentativeFetch;
+    private boolean postponed;
     private long lastActivityNanos;
     private long lastStableFrontier;
     private long lastStableAdvanceNanos;
@@ -58,8 +59,12 @@ final class BacklogFetcher implements SessionHandler {
         lastStableAdvanceNanos = createdNanos;
     }
 
+    void setPostponed(boolean isPostponed) {
+        postponed = isPostponed;
+    }
+
     boolean isFetchingStable() {
-        return request != null && !isTentativeFetch;
+        return postponed || (request != null && !isTentativeFetch);
     }
 
     /** Notes that live segments or revisions before {@code time} may have been missed. */
@@ -73,6 +78,9 @@ final class BacklogFetcher implements SessionHandler {
 
     /** Starts a fetch if a replica has announced stable segments that the feed lacks. */
     void fetchStable(List<Upstream> upstreams) {
+        if (postponed) {
+            return;
+        }
         long from = feed.getStableFrontier();
         if (request != null && isTentativeFetch && source != null && source.getStableFrontier() > from) {
             close();
@@ -106,7 +114,7 @@ final class BacklogFetcher implements SessionHandler {
     }
 
     private void fetchTentative(List<Upstream> upstreams) {
-        if (request != null) {
+        if (request != null || postponed) {
             return;
         }
         Upstream best = upstreams.stream()

@@ -151,8 +151,27 @@ public final class FeedReceiver {
                 .orElse(Timestamps.BEGINNING);
     }
 
+    /** Holds back new fetches, or allows them again. */
+    public void setFetchPostponed(boolean isPostponed) {
+        fetcher.setPostponed(isPostponed);
+    }
+
     public boolean isFetchingStable() {
         return fetcher.isFetchingStable();
+    }
+
+    /** Returns whether a replica's newest output is tentative. */
+public boolean isProducerTentative() {
+ for (Upstream upstream : upstreams) { if (upstream.getLiveFrontier() > upstream.getStableFrontier()) { return true; } }
+ return false; }
+
+public boolean isAnyReplicaResponsive() {
+        for (Upstream upstream : upstreams) {
+            if (upstream.isResponsive(HEDGE_SILENCE_NANOS)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean areAllReplicasResponsive() {

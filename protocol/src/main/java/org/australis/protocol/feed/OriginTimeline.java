@@ -16,7 +16,7 @@ public final class OriginTimeline {
     /** A segment reports its oldest origin, so it spans boundaries whose origins differ by this much at most. */
     private static final long ORIGIN_RESOLUTION_NANOS = 100 * Timestamps.MILLISECOND;
 
-    private static final long HISTORY_NANOS = 3 * Timestamps.SECOND;
+    private static final long HISTORY_NANOS = 4 * Timestamps.SECOND;
 
     private final long deadlineNanos;
     /** Both boundaries and origins ascend: a boundary that a larger one preceded adds no information. */
