@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.wan.WanProfile;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that {@code cluster up} and {@code bench skywatch} share, as a mixin. */
@@ -19,14 +20,22 @@ final class NodeProcessOptions {
             names = "--heap",
             paramLabel = "SIZE",
             converter = Converters.MebibytesConverter.class,
-            description = "The heap of each node. Default: 256m.")
-    int heapMebibytes = LocalClusterOptions.DEFAULT_HEAP_MEBIBYTES;
+            description = "The heap of each node. Default: 512m for up to 64 nodes, else 256m.")
+    @Nullable
+    Integer heapMebibytes;
 
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An option for each node's JVM. Repeatable.")
     List<String> jvmOptions = new ArrayList<>();
 
     LocalClusterOptions createClusterOptions(int regionCount, int nodesPerRegion, WanProfile profile) {
         return new LocalClusterOptions(
-                regionCount, nodesPerRegion, profile, uplinkBitsPerSecond, heapMebibytes, jvmOptions);
+                regionCount,
+                nodesPerRegion,
+                profile,
+                uplinkBitsPerSecond,
+                heapMebibytes != null
+                        ? heapMebibytes
+                        : LocalClusterOptions.chooseHeapMebibytes(regionCount * nodesPerRegion),
+                jvmOptions);
     }
 }

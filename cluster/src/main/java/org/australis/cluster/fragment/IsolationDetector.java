@@ -2,6 +2,7 @@ package org.australis.cluster.fragment;
 
 import java.util.random.RandomGenerator;
 import org.australis.core.time.Timestamps;
+
 /**
  * Makes a replica that was cut off from most of its input wait before it fetches its backlog. Its region's nodes must
  * first commit and recompute the little that the replicas on the other side lack, and those correct the subscribers.
@@ -36,6 +37,6 @@ final class IsolationDetector {
         if (uncommittedCount > 1 && 2 * uncommittedCount >= channelCount) {
             delayEndNanos = now;
         }
-        return now < delayEndNanos  ;
+        return now < delayEndNanos;
     }
 }

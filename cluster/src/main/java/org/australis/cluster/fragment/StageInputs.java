@@ -70,7 +70,8 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         this.id = id;
         this.start = start;
         this.failureListener = failureListener;
-        isolation = new IsolationDetector(endpoint.monotonicNanos(), endpoint.environment().random());
+        isolation = new IsolationDetector(
+                endpoint.monotonicNanos(), endpoint.environment().random());
         directory = id.toDirectory() + "/spool";
         endpoint.storage().delete(directory);
         union = new SUnion(
@@ -103,11 +104,17 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     void poll() {
-int unreachableCount = 0; int uncommittedCount = 0;
- for (InputChannel channel : channels) {
-  if (!channel.getReceiver().isAnyReplicaResponsive()) { unreachableCount++; }
-  else if (channel.getReceiver().isProducerTentative()) { uncommittedCount++; } }
- boolean isPostponed = isolation.update(endpoint.monotonicNanos(), channels.size(), unreachableCount, uncommittedCount);
+        int unreachableCount = 0;
+        int uncommittedCount = 0;
+        for (InputChannel channel : channels) {
+            if (!channel.getReceiver().isAnyReplicaResponsive()) {
+                unreachableCount++;
+            } else if (channel.getReceiver().isProducerTentative()) {
+                uncommittedCount++;
+            }
+        }
+        boolean isPostponed =
+                isolation.update(endpoint.monotonicNanos(), channels.size(), unreachableCount, uncommittedCount);
         channels.forEach(channel -> channel.getReceiver().setFetchPostponed(isPostponed));
         long deadlineNanos = query.getEntry().stages().get(id.stage()).deadlineNanos();
         for (InputChannel channel : channels) {

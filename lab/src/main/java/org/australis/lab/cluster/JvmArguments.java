@@ -34,6 +34,8 @@ final class JvmArguments {
         List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
         arguments.add("-Xms" + options.heapMebibytes() + "m");
         arguments.add("-Xmx" + options.heapMebibytes() + "m");
+        // Otherwise the first correction pays for the page faults of the old generation.
+        arguments.add("-XX:+AlwaysPreTouch");
         // Asynchronous, so that a busy disk does not extend a pause. The working directory is the log directory.
         arguments.add("-Xlog:async");
         arguments.add("-Xlog:gc:file=" + formatGcLogName(nodeName) + ":timemillis:filecount=2,filesize=8m");

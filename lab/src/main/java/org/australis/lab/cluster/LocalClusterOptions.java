@@ -23,6 +23,7 @@ public record LocalClusterOptions(
         long uplinkBitsPerSecond,
         int heapMebibytes,
         List<String> jvmOptions) {
+    private static final int MAX_SMALL_NODE_COUNT = 64;
     public static final int DEFAULT_HEAP_MEBIBYTES = 256;
     public static final long DEFAULT_UPLINK_BITS_PER_SECOND = 10_000_000_000L;
 
@@ -101,5 +102,10 @@ public record LocalClusterOptions(
             voters.add(formatNodeName(regionIndex, nodesPerRegion - ++voterCountsByRegion[regionIndex]));
         }
         return voters;
+    }
+
+    /** The nodes of a small cluster each run more fragments. See journal/cold-start-and-overload.md. */
+    public static int chooseHeapMebibytes(int nodeCount) {
+        return nodeCount <= MAX_SMALL_NODE_COUNT ? 2 * DEFAULT_HEAP_MEBIBYTES : DEFAULT_HEAP_MEBIBYTES;
     }
 }

@@ -161,11 +161,16 @@ public final class FeedReceiver {
     }
 
     /** Returns whether a replica's newest output is tentative. */
-public boolean isProducerTentative() {
- for (Upstream upstream : upstreams) { if (upstream.getLiveFrontier() > upstream.getStableFrontier()) { return true; } }
- return false; }
+    public boolean isProducerTentative() {
+        for (Upstream upstream : upstreams) {
+            if (upstream.getLiveFrontier() > upstream.getStableFrontier()) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-public boolean isAnyReplicaResponsive() {
+    public boolean isAnyReplicaResponsive() {
         for (Upstream upstream : upstreams) {
             if (upstream.isResponsive(HEDGE_SILENCE_NANOS)) {
                 return true;
