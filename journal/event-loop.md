@@ -24,6 +24,7 @@ A turn of `NettyEventLoop` is:
 | Timers that were due at the poll | |
 | Tasks, then the tasks that these queue | 1 ms for the latter |
 | One flush per connection | |
+| Lane steps on live input, by deadline; then tasks and flushes again (added later, see [cold-start-and-overload.md](cold-start-and-overload.md)) | 10 ms |
 | Background tasks, if the turn had nothing else or none has run for 20 ms | 1 ms, or until a task or timer is ready |
 
 ## Measurements

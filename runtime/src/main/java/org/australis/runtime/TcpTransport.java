@@ -110,7 +110,6 @@ final class TcpTransport implements Transport {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-                // One poll reads at most 512 KiB per connection, so backlog on many connections delays live frames
                 channel.config()
                         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(4096, 4096, MAX_READ_BYTES)
                                 .maxMessagesPerRead(MAX_READS_PER_POLL));

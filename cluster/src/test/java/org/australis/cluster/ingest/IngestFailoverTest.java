@@ -48,6 +48,7 @@ class IngestFailoverTest {
         "2, crash",
         "2, pause",
         "2, splitRegion",
+        "2, splitRegionOneWay",
         "0, fillDisk",
         "1, fillDisk",
         "2, fillDisk"
@@ -67,6 +68,12 @@ class IngestFailoverTest {
             case "fillDisk" -> victim.getDisk().setCapacity(victim.getDisk().getUsedBytes());
             case "powerOff" -> victim.powerOff();
             case "isolate" -> cluster.network.isolate(victim.getName());
+            case "splitRegionOneWay" ->
+                cluster.network.splitOneWay(
+                        cluster.listNodeNames().stream()
+                                .filter(node -> !node.startsWith(victim.getRegion()))
+                                .toList(),
+                        List.of(victim.getRegion()));
             default -> cluster.network.isolate(victim.getRegion());
         }
         cluster.world.runFor(8 * SECOND);

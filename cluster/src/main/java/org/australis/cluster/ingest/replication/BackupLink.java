@@ -19,6 +19,7 @@ final class BackupLink {
     private static final long MAX_UNACKNOWLEDGED_LIVE_BYTES = 4 << 20;
 
     private final Replica replica;
+    private final String name;
     private final Term term;
     private final boolean newcomer;
     private final Runnable progressListener;
@@ -31,9 +32,11 @@ final class BackupLink {
     private long nextIndex;
     private long acknowledgedIndex;
     private long unacknowledgedBytes;
+    private long waitStartNanos;
 
     BackupLink(Replica replica, String name, Term term, boolean newcomer, Runnable progressListener) {
         this.replica = replica;
+        this.name = name;
         this.term = term;
         this.newcomer = newcomer;
         this.progressListener = progressListener;
@@ -45,6 +48,13 @@ final class BackupLink {
     /** Returns the last index that the backup has acknowledged in the current round, or 0. */
     long getAcknowledgedIndex() {
         return acknowledgedIndex;
+    }
+
+    /** Returns how long {@code member} has left sent entries without any acknowledgement, or 0 if it is another backup. */
+    long getAcknowledgementDelayNanos(String member) {
+        return name.equals(member) && !unacknowledgedSizes.isEmpty()
+                ? replica.endpoint.monotonicNanos() - waitStartNanos
+                : 0;
     }
 
     /** Replicates the entry that the primary has just appended. */
@@ -114,6 +124,7 @@ final class BackupLink {
     }
 
     private void handleAcknowledge(long index) {
+        waitStartNanos = index > acknowledgedIndex ? replica.endpoint.monotonicNanos() : waitStartNanos;
         acknowledgedIndex = index;
         while (nextIndex - unacknowledgedSizes.size() <= index) {
             unacknowledgedBytes -= unacknowledgedSizes.dequeueInt();
@@ -134,6 +145,7 @@ final class BackupLink {
 
     private void sendNextEntry(PeerSession session, EncodedEntry entry, long originNanos) {
         session.send(new PeerMessage.Append(round, nextIndex++, originNanos, entry));
+        waitStartNanos = unacknowledgedSizes.isEmpty() ? replica.endpoint.monotonicNanos() : waitStartNanos;
         unacknowledgedSizes.enqueue(entry.bytes().length);
         unacknowledgedBytes += entry.bytes().length;
     }

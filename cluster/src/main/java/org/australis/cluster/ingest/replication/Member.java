@@ -64,7 +64,8 @@ public final class Member {
         this.listener = listener;
         replica = new Replica(endpoint, catalog, topology, store, directory, entry, new RoleSwitch());
         peers = new PeerGroup(replica);
-        setChanger = new SetChanger(replica, peers);
+        setChanger = new SetChanger(
+                replica, peers, member -> primary == null ? 0 : primary.getAcknowledgementDelayNanos(member));
         election = new Election(replica, setChanger);
         historyCopier = new HistoryCopier(replica, directory);
         peers.updatePeers();

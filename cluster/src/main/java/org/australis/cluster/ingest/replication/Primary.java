@@ -77,6 +77,13 @@ public final class Primary {
         return commitWaiters.getLast().future();
     }
 
+    long getAcknowledgementDelayNanos(String member) {
+        return backups.stream()
+                .mapToLong(backup -> backup.getAcknowledgementDelayNanos(member))
+                .max()
+                .orElse(0);
+    }
+
     /** Returns whether an entry of this term is committed. */
     boolean isEstablished() {
         return replica.store.getCommitted().getLastIndex() >= termStartIndex;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.time.Timestamps;
@@ -25,6 +26,7 @@ final class SetChanger {
 
     private final Replica replica;
     private final PeerGroup peers;
+    private final ToLongFunction<String> acknowledgementDelay;
     private final RecoveryDelay recoveryDelay = new RecoveryDelay();
     private boolean busy;
     private boolean closed;
@@ -32,7 +34,8 @@ final class SetChanger {
     private long nextAttemptNanos;
     private long nextRepairNanos;
 
-    SetChanger(Replica replica, PeerGroup peers) {
+    SetChanger(Replica replica, PeerGroup peers, ToLongFunction<String> acknowledgementDelay) {
+        this.acknowledgementDelay = acknowledgementDelay;
         this.replica = replica;
         this.peers = peers;
     }
@@ -168,8 +171,9 @@ final class SetChanger {
                         && !peers.isDiskFull(node));
     }
 
+    /** In a one-way split, a member's heartbeats still arrive although it acknowledges nothing. */
     private boolean isSilent(String member) {
-        return peers.getSilenceNanos(member) > MAX_SILENCE_NANOS;
+        return Math.max(peers.getSilenceNanos(member), acknowledgementDelay.applyAsLong(member)) > MAX_SILENCE_NANOS;
     }
 
     private ReplicaSetPlanner createPlanner() {

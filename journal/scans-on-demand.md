@@ -1,0 +1,42 @@
+# Scans without a log, and how feeds travel
+
+## Problem
+
+200 queries in 12 regions are 2,400 scans. As ordinary fragments with two replicas they would need 4,800 output logs and
+checkpoints, and new placements at each change of an ingest replica set. Their output is large: the whole WAN traffic is
+about 90 MB/s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Scans as ordinary fragments | About 1,000 fsyncs per second at a 10 s checkpoint interval, and a second copy of most WAN traffic on disk. Estimated, not built. |
+| No spool at the consumer either; fetch everything after healing | Redoes the healthy regions' scans. Not built. |
+| A scan is a function of the ingest log, run on request by any member; the consumer spools | Chosen. |
+
+Live segments are pushed without a guarantee, and a consumer fetches each gap. So a slow consumer holds no memory at the
+producer, and failover, restart and correction use one mechanism. Stages take both copies of their thin inputs. A hedged
+subscription for those was not built.
+
+## Making the recomputation fast
+
+Each row adds to the ones above it. The figure is the time from healing until all subscriptions are stable, in
+`region-split` at full rate on 36 nodes with 256 MiB heaps, from single runs while other work shared the machine.
+
+| Change | Split | Correction | What the profile showed |
+|---|---|---|---|
+| One background job per fetch on the event loop | 30 s | 53 s | The healed region's two members spent the loop on their own replicas' revisions. |
+| Jobs on other threads, 12 at a time | 30 s | over 30 s | The threads were 90% idle: each step waited for a turn of the busy loop. |
+| 96 at a time | 30 s | over 30 s | Reading the log took 20% of the loop, and the jobs 3%. The first and last step of each job had spans of their own, and evicted the shared ones. |
+| One shared block at a time; a job continues across fetches | 30 s | about 11 s, with a tail of over 15 s | The scan's own stable lane chased the last 5 s in the background. |
+| The stable lane skips to the tentative one | 60 s | 24 s | A full collection every 1 to 2 s on those members. |
+| Blocks of 98,304 rows instead of 32,768, and a 512 MiB heap | 60 s | 11 s | The larger blocks alone gave 24 s. |
+
+Wrong guess: that ordering background work by event time would be enough to make 200 jobs share their reads.
+
+## Still open
+
+- Both chains' fetches recompute the same rows, and the remote member does not help.
+- A replica that was isolated redoes its whole backlog, although its peer already has the result. It waits 15 to 30 s so
+  that it does not slow the others down. Copying the peer's state and missing output would be cheaper.
+- The spool grows by about 90 MB/s during a split, so ten minutes need more than 50 GB.
