@@ -18,6 +18,9 @@ public final class Fragment {
     /** Covers the time that a consumer takes to reconnect after healing. It fetches older output as backlog. */
     private static final long INITIAL_HISTORY_NANOS = 2500 * Timestamps.MILLISECOND;
 
+    private static final long FOREGROUND_SLICE_NANOS = 3 * Timestamps.MILLISECOND;
+    private static final int MAX_FOREGROUND_STEP_COUNT = 16;
+
     private static final long BLOCKED_NANOS = Timestamps.SECOND;
     /** If all input is arriving, a stable lane that stands still is usually waiting for a backlog that is about to commit. */
     private static final long BLOCKED_WITH_ALL_INPUT_NANOS = 8 * Timestamps.SECOND;
@@ -197,11 +200,10 @@ public final class Fragment {
         Work work = findForegroundWork();
         if (work != null) {
             foregroundScheduled = true;
-            // A fraction of the deadline puts tight queries first without starving the others.
-            long timeoutNanos = timeline.getDeadlineNanos() / (work == Work.REVISION ? 6 : 8);
+            long timeoutNanos =
+                    timeline.getDeadlineNanos() + (work == Work.REVISION ? timeline.getDeadlineNanos() / 8 : 0);
             environment.scheduler().executeComputation(timeoutNanos, () -> {
-                foregroundScheduled = false;
-                runWork(findForegroundWork());
+                runForegroundWork();
             });
         } else if (!backgroundScheduled && findBackgroundWork() != null) {
             backgroundScheduled = true;
@@ -210,6 +212,18 @@ public final class Fragment {
                 runWork(findBackgroundWork());
             });
         }
+    }
+
+    /** Runs several small steps, so that a lane catches up even if its turn comes less often than its boundaries. */
+    private void runForegroundWork() {
+        long endNanos = environment.clock().monotonicNanos() + FOREGROUND_SLICE_NANOS;
+        Work work = findForegroundWork();
+        for (int count = 0; work != null && !closed && count < MAX_FOREGROUND_STEP_COUNT; count++) {
+            runWork(work);
+            work = environment.clock().monotonicNanos() < endNanos ? findForegroundWork() : null;
+        }
+        foregroundScheduled = false;
+        scheduleWork();
     }
 
     private void runWork(@Nullable Work work) {
