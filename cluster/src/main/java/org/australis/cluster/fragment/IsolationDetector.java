@@ -10,11 +10,13 @@ import org.australis.core.time.Timestamps;
  */
 final class IsolationDetector {
     private static final long MIN_ISOLATION_NANOS = 15 * Timestamps.SECOND;
+    private static final long LIMITED_FETCH_NANOS = 30 * Timestamps.SECOND;
     private static final long MAX_DELAY_NANOS = 15 * Timestamps.SECOND;
 
     /** From 1 to 2, so that the replicas of a node do not fetch at once. */
     private final double delayFactor;
 
+    private boolean wasIsolatedAlone;
     private long lastConnectedNanos;
     private long delayEndNanos;
 
@@ -32,11 +34,18 @@ final class IsolationDetector {
         if (unreachableCount < 2 || 3 * unreachableCount < 2 * channelCount) {
             lastConnectedNanos = now;
         } else if (now - lastConnectedNanos >= MIN_ISOLATION_NANOS) {
+            wasIsolatedAlone = true;
             delayEndNanos = now + (long) (delayFactor * Math.min((now - lastConnectedNanos) / 4, MAX_DELAY_NANOS));
         }
         if (uncommittedCount > 1 && 2 * uncommittedCount >= channelCount) {
             delayEndNanos = now;
+            wasIsolatedAlone = false;
         }
         return now < delayEndNanos;
+    }
+
+    /** Returns whether the replica should fetch from few channels at a time, so that backlog does not crowd out live input. */
+    boolean limitsFetches(long now) {
+        return wasIsolatedAlone && now - delayEndNanos < LIMITED_FETCH_NANOS;
     }
 }

@@ -12,6 +12,7 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.feed.MissingInput;
@@ -27,6 +28,13 @@ final class RecomputationQueue {
     private static final int BLOCK_ROW_COUNT = 98_304;
 
     private static final int MAX_BLOCK_COUNT = 2;
+    /** Longer than the deadlines of live lanes, whose steps therefore run first. */
+    private static final long DISPATCH_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
+    /** Live input that arrives older than this, beyond its usual age, shows that the node is overloaded. */
+    private static final long MAX_EXCESS_INPUT_AGE_NANOS = 120 * Timestamps.MILLISECOND;
+
+    private static final long OVERLOAD_PAUSE_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final int MAX_PAUSE_COUNT = 20;
 
     private record Entry(ScanInput input, long position, long sequence, Supplier<CompletableFuture<?>> step) {}
 
@@ -40,6 +48,7 @@ final class RecomputationQueue {
     private long nextSequence;
     private int runningCount;
     private boolean dispatchScheduled;
+    private int pauseCount;
 
     RecomputationQueue(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -119,11 +128,20 @@ final class RecomputationQueue {
     private void scheduleDispatch() {
         if (!dispatchScheduled) {
             dispatchScheduled = true;
-            scheduler.execute(this::dispatchSteps);
+            scheduler.executeComputation(DISPATCH_TIMEOUT_NANOS, this::dispatchSteps);
         }
     }
 
     private void dispatchSteps() {
+        // Freshness comes before the correction, but the correction is never starved.
+        if (!entries.isEmpty()
+                && pauseCount < MAX_PAUSE_COUNT
+                && entries.element().input().getExcessInputAgeNanos() > MAX_EXCESS_INPUT_AGE_NANOS) {
+            pauseCount++;
+            scheduler.schedule(OVERLOAD_PAUSE_NANOS, this::dispatchSteps);
+            return;
+        }
+        pauseCount = 0;
         dispatchScheduled = false;
         for (Entry entry = entries.peek();
                 entry != null && (runningCount == 0 || findBlock(entry.input(), entry.position()) != null);

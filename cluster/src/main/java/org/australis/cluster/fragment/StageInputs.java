@@ -115,7 +115,14 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         }
         boolean isPostponed =
                 isolation.update(endpoint.monotonicNanos(), channels.size(), unreachableCount, uncommittedCount);
-        channels.forEach(channel -> channel.getReceiver().setFetchPostponed(isPostponed));
+        InputChannel onlyChannel = isolation.limitsFetches(endpoint.monotonicNanos())
+                ? channels.stream()
+                        .filter(channel -> channel.getReceiver().hasStableBacklog())
+                        .findFirst()
+                        .orElse(null)
+                : null;
+        channels.forEach(channel -> channel.getReceiver()
+                .setFetchPostponed(isPostponed || (onlyChannel != null && !channel.equals(onlyChannel))));
         long deadlineNanos = query.getEntry().stages().get(id.stage()).deadlineNanos();
         for (InputChannel channel : channels) {
             channel.getReceiver()

@@ -34,9 +34,7 @@ final class JvmArguments {
         List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
         arguments.add("-Xms" + options.heapMebibytes() + "m");
         arguments.add("-Xmx" + options.heapMebibytes() + "m");
-        if (options.heapMebibytes() > LocalClusterOptions.DEFAULT_HEAP_MEBIBYTES) {
-            arguments.add("-XX:NewRatio=1");
-        }
+
         // Otherwise the first correction pays for the page faults of the old generation.
         arguments.add("-XX:+AlwaysPreTouch");
         // Asynchronous, so that a busy disk does not extend a pause. The working directory is the log directory.

@@ -170,6 +170,11 @@ public final class FeedReceiver {
         return false;
     }
 
+    /** Returns whether a replica has announced stable segments that the feed lacks. */
+    public boolean hasStableBacklog() {
+        return upstreams.stream().anyMatch(upstream -> upstream.getStableFrontier() > feed.getStableFrontier());
+    }
+
     public boolean isAnyReplicaResponsive() {
         for (Upstream upstream : upstreams) {
             if (upstream.isResponsive(HEDGE_SILENCE_NANOS)) {
