@@ -32,6 +32,8 @@ Each row adds to the ones above it. The figure is the time from healing until al
 | The stable lane skips to the tentative one | 60 s | 24 s | A full collection every 1 to 2 s on those members. |
 | Blocks of 98,304 rows instead of 32,768, and a 512 MiB heap | 60 s | 11 s | The larger blocks alone gave 24 s. |
 
+The 11 s did not hold with a longer warm-up, and live input then came late; see [baseline.md](baseline.md).
+
 Wrong guess: that ordering background work by event time would be enough to make 200 jobs share their reads.
 
 ## Still open
