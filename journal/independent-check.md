@@ -50,7 +50,7 @@ no row late. Seed 7 had spare cores except during restarts; its late rows all fo
 | Finding | Evidence | State |
 |---|---|---|
 | A site that joined a region without a fence was not named in `missing` when the region was cut off. A stage fixed the names when it created the channel. | The tightened `Stall` invariant, random seeds 7 and 30 | Fixed |
-| In a one-way split of another region, a regional query is stable only after 5.5 s. Its ingest primary proposed to replace the remote member after about 5 s instead of 2 s. The likely cause is that it still hears that member's heartbeats. | Seed 5 at 21.7 s, with idle cores; seed 6 | Open |
+| In a one-way split of another region, a regional query is stable only after 5.5 s. Its ingest primary proposed to replace the remote member after about 5 s instead of 2 s. The likely cause is that it still hears that member's heartbeats. | Seed 5 at 21.7 s, with idle cores; seed 6 | The primary now also counts missing acknowledgements. Tested in simulation only. |
 | While all nodes restart, a subscriber goes from `stalled` to `stable` and then to `tentative`. In seed 5 it was `stable` for 100 ms, 20 s behind. | Seeds 5 and 7 | Open |
 | After all nodes restart, rows sent once every node listens are late. Nine cold JVMs saturate the 8 cores then. | Seeds 3 to 7 | Open |
 | In a one-way split, a stage in the cut-off region used a version that lacked its own region's rows, which came after 4.4 s. | Seed 2 at 119.6 s | Not seen in seed 5 |
@@ -59,6 +59,12 @@ no row late. Seed 7 had spare cores except during restarts; its late rows all fo
 
 One fault of the checker: under load the status omitted some replicas, so a query with none listed counted as always
 reachable (seeds 1 to 3). It now waits for a status from every node.
+
+## On the baseline
+
+`bench faults --seed 8` on the [baseline](baseline.md), with 24 otherwise idle cores: 1,988,265 input rows, 13 faults
+including a restart of all nodes and an erased region, and no violation of any check. The worst latency was 2.43 s and the
+worst correction 1.59 s. The earlier seeds were not run again, so the open findings above stand.
 
 ## Bad input
 
