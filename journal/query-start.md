@@ -25,6 +25,10 @@ after it never sees that session. The exact alternative is to read all retained 
 Every oracle query now also runs from a random start. Its rows must be rows of the full result, must not change with an hour of
 lookback, and must not depend on placement.
 
+Wrong guess: that a key passes through `UNION ALL`. With 1 s and 2 s windows grouped by `window_end`, a start inside the 2 s window
+removed that branch's row and kept the other's, so the stable sum was too small. Windows below a union that feeds a grouping are now
+computed in full.
+
 ## Pinning input
 
 A partition trimmed by its own catalog copy, so a region that was cut off could trim what a query that it did not know yet needed.

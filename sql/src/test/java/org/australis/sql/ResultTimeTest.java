@@ -104,6 +104,29 @@ class ResultTimeTest {
         assertThat(List.of(result.getLongs(0)[0], result.getLongs(1)[0])).containsExactly(250L, 10L);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT window_end, SUM(n) FROM (SELECT * FROM fine UNION ALL SELECT * FROM coarse) GROUP BY window_end",
+                "SELECT window_end, SUM(n) FROM (SELECT * FROM coarse UNION ALL SELECT ts, 1 FROM b) GROUP BY window_end",
+                "SELECT window_end, r.tag, r.x, SUM(n) FROM coarse JOIN r ON r.k < n GROUP BY window_end, r.tag, r.x"
+            })
+    void startChangesNoGroupOverWindows(String select) {
+        String query = """
+                WITH fine AS (SELECT window_end, COUNT(*) AS n
+                              FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY window_end),
+                     coarse AS (SELECT window_end, COUNT(*) AS n
+                                FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_end)
+                """ + select;
+        var schema = TestTables.planQuery(query).schema();
+        var allRows = DuckDbOracle.formatRows(schema, runQuery(query, Timestamps.BEGINNING));
+        for (long start = -3 * Timestamps.SECOND; start < 3 * Timestamps.SECOND; start += 5 * TestTables.TIME_STEP) {
+            assertThat(DuckDbOracle.formatRows(schema, runQuery(query, start)))
+                    .isNotEmpty()
+                    .isSubsetOf(allRows);
+        }
+    }
+
     private static Batch runQuery(String select, long start) {
         LocalQuery query =
                 new LocalQuery(TestTables.planQuery(select), new PipelineOptions(start, Map.of(), Long.MAX_VALUE));

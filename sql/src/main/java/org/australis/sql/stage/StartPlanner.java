@@ -93,14 +93,16 @@ final class StartPlanner {
     private static List<Integer> traceKeys(PlanNode node, int port, List<Integer> keys) {
         int leftCount = node.inputs().getFirst().schema().size();
         return switch (node) {
-            case PlanNode.Union _, PlanNode.ReferenceJoin _ -> keys;
+            // The other branches keep their rows with the removed key value, which would leave an incomplete group.
+            case PlanNode.Union _ -> mapKeys(keys, _ -> NO_COLUMN);
             case PlanNode.Calc calc ->
                 mapKeys(
                         keys,
                         key -> calc.projections().get(key) instanceof Expression.ColumnReference column
                                 ? column.index()
                                 : NO_COLUMN);
-            case PlanNode.IntervalJoin _ when port == 0 -> mapKeys(keys, key -> key < leftCount ? key : NO_COLUMN);
+            case PlanNode.IntervalJoin _, PlanNode.ReferenceJoin _
+            when port == 0 -> mapKeys(keys, key -> key < leftCount ? key : NO_COLUMN);
             case PlanNode.IntervalJoin join
             when join.type() == JoinType.INNER -> mapKeys(keys, key -> key >= leftCount ? key - leftCount : NO_COLUMN);
             case PlanNode.TopN topN -> restrictKeys(topN.keys(), keys);
