@@ -128,9 +128,10 @@ class ResultTimeTest {
     }
 
     private static Batch runQuery(String select, long start) {
-        LocalQuery query =
-                new LocalQuery(TestTables.planQuery(select), new PipelineOptions(start, Map.of(), Long.MAX_VALUE));
-        TestTables.generateRows(3).forEach(query::accept);
+        Map<String, Batch> rows = TestTables.generateRows(3);
+        LocalQuery query = new LocalQuery(
+                TestTables.planQuery(select), new PipelineOptions(start, Map.of("r", rows.get("r")), Long.MAX_VALUE));
+        rows.forEach(query::accept);
         return query.advance(Timestamps.END);
     }
 }
