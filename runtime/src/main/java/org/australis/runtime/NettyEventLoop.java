@@ -4,6 +4,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,8 @@ final class NettyEventLoop implements Scheduler {
     private final ManualIoEventLoop ioLoop;
     private final StallDetector stallDetector;
     private final ExecutorService offloadPool;
+    private final BackgroundWorkers backgroundWorkers;
+    private final BackgroundPacer backgroundPacer;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final ArrayDeque<Runnable> networkEvents = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -57,6 +60,7 @@ final class NettyEventLoop implements Scheduler {
     private final OrderedTasks timers = new OrderedTasks();
     private final OrderedTasks backgroundTasks = new OrderedTasks();
     private long lastBackgroundNanos;
+    private boolean backgroundPaused;
     private long lastWakeUpNanos;
     private long coalescingResumeNanos;
     private final AtomicInteger offloadedCount = new AtomicInteger();
@@ -70,6 +74,8 @@ final class NettyEventLoop implements Scheduler {
         ioLoop = new ManualIoEventLoop(thread, NettyTransports.createIoHandlerFactory());
         stallDetector = new StallDetector(clock, thread, LOGGER::warn);
         offloadPool = ThreadPools.createPool(name + "-offload", OFFLOAD_THREAD_COUNT);
+        backgroundWorkers = new BackgroundWorkers(name + "-backlog", clock);
+        backgroundPacer = new BackgroundPacer(clock);
     }
 
     void start() {
@@ -161,9 +167,18 @@ final class NettyEventLoop implements Scheduler {
 
     @Override
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
+        return offloadTo(offloadPool, work);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
+        return offloadTo(backgroundWorkers, work);
+    }
+
+    private <T> CompletableFuture<T> offloadTo(Executor executor, Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
         offloadedCount.incrementAndGet();
-        offloadPool.execute(() -> {
+        executor.execute(() -> {
             try {
                 T value = work.get();
                 post(() -> result.complete(value));
@@ -212,7 +227,7 @@ final class NettyEventLoop implements Scheduler {
             ioLoop.runNonBlockingTasks(0);
             return;
         }
-        if (!tasks.isEmpty() || !computations.isEmpty() || !backgroundTasks.isEmpty()) {
+        if (!tasks.isEmpty() || !computations.isEmpty() || (!backgroundTasks.isEmpty() && !backgroundPaused)) {
             ioLoop.runNow();
             return;
         }
@@ -247,11 +262,14 @@ final class NettyEventLoop implements Scheduler {
             runTasks();
             runFlushes();
         }
-        if (backgroundTasks.isEmpty()) {
+        if (backgroundTasks.isEmpty() || backgroundPaused) {
             lastBackgroundNanos = pollNanos;
         } else if (isIdle || pollNanos - lastBackgroundNanos >= BACKGROUND_PERIOD_NANOS) {
-            runBackgroundSlice();
-            runFlushes();
+            long pauseNanos = backgroundPacer.runStep(this::runBackgroundSlice);
+            if (pauseNanos > 0) {
+                backgroundPaused = true;
+                schedule(pauseNanos, () -> backgroundPaused = false);
+            }
         }
         stallDetector.endTurn(clock.monotonicNanos());
     }
@@ -292,10 +310,12 @@ final class NettyEventLoop implements Scheduler {
         long endNanos = clock.monotonicNanos() + SLICE_NANOS;
         do {
             runTask(backgroundTasks.removeFirst());
+            runTasks();
             lastBackgroundNanos = clock.monotonicNanos();
         } while (!backgroundTasks.isEmpty()
-                && tasks.isEmpty()
+                && computations.isEmpty()
                 && lastBackgroundNanos < Math.min(endNanos, timers.getFirstKey()));
+        runFlushes();
     }
 
     private void runFlushes() {

@@ -25,6 +25,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     private final NettyEventLoop loop;
     private final Runnable flushTask = this::flush;
     private @Nullable Channel channel;
+    private @Nullable BackgroundInbox backgroundInbox;
     /** Null once the connection is closed. */
     private Transport.@Nullable Handler handler;
 
@@ -98,6 +99,16 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     }
 
     @Override
+    public void deliverInBackground() {
+        backgroundInbox = new BackgroundInbox(loop, Objects.requireNonNull(channel));
+    }
+
+    @Override
+    public boolean hasUndeliveredFrames() {
+        return backgroundInbox != null && !backgroundInbox.isEmpty();
+    }
+
+    @Override
     public void close() {
         boolean wasConnected = connected;
         handler = null;
@@ -120,7 +131,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (frame.length >= BULK_FRAME_BYTES) {
             loop.suspendCoalescing();
         }
-        loop.queueNetworkEvent(() -> {
+        queueEvent(frame.length, () -> {
             if (handler != null) {
                 handler.onFrame(frame);
             }
@@ -137,8 +148,19 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         reportFailure(error);
     }
 
-    private void reportClose(String cause) {
+    private void queueEvent(int byteCount, Runnable event) {
+        // Passing through the network events keeps the order of the frames that arrived with the handshake.
         loop.queueNetworkEvent(() -> {
+            if (backgroundInbox == null) {
+                event.run();
+            } else {
+                backgroundInbox.queueEvent(event, byteCount);
+            }
+        });
+    }
+
+    private void reportClose(String cause) {
+        queueEvent(0, () -> {
             Transport.Handler closedHandler = handler;
             connected = false;
             close();

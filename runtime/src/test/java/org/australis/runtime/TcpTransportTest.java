@@ -82,6 +82,31 @@ class TcpTransportTest {
     }
 
     @Test
+    void backgroundDeliveryKeepsTheOrderOfFramesAndTheClose() throws Exception {
+        ProcessEnvironment node = startNode("server", Map.of());
+        node.compute(() -> {
+                    node.getEnvironment().transport().listen(accepted -> {
+                        accepted.deliverInBackground();
+                        return new RecordingHandler(serverEvents, null);
+                    });
+                    return true;
+                })
+                .join();
+        ProcessEnvironment client = startNode("far", Map.of());
+        Transport.Connection connection = connect(client);
+        assertThat(clientEvents.take()).isEqualTo(CONNECTED);
+
+        client.execute(() -> {
+            IntStream.range(0, 40).forEach(index -> connection.send(new byte[5000 * index]));
+            connection.close();
+        });
+        for (int index = 0; index < 40; index++) {
+            assertThat((byte[]) serverEvents.take()).hasSize(5000 * index);
+        }
+        assertThat(serverEvents.take()).asString().startsWith("closed");
+    }
+
+    @Test
     void reportsARefusedConnection() throws Exception {
         connect(startNode("far", Map.of()));
         assertThat(clientEvents.take()).asString().startsWith("closed").contains("refused");

@@ -39,4 +39,9 @@ public interface Scheduler {
      * {@code work} must not touch state that the loop modifies.
      */
     <T> CompletableFuture<T> offload(Supplier<T> work);
+
+    /** Like {@link #offload}, for backlog: {@code work} runs at a low priority, on cores that nothing else needs. */
+    default <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
+        return offload(work);
+    }
 }

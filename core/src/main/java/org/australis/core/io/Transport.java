@@ -11,6 +11,17 @@ public interface Transport {
         /** Sends a frame and takes ownership of the array. The caller limits the bytes in flight. */
         void send(byte[] frame);
 
+        /**
+         * Delivers the later frames as background tasks, and stops reading while some wait. The peer is then slowed to the
+         * spare capacity of this loop.
+         */
+        default void deliverInBackground() {}
+
+        /** Returns whether frames have arrived that wait for the loop's spare capacity. */
+        default boolean hasUndeliveredFrames() {
+            return false;
+        }
+
         /** Closes the connection or abandons the attempt. The local handler gets no further callback. */
         void close();
     }

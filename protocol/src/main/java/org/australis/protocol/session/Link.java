@@ -61,6 +61,9 @@ final class Link {
         this.dialer = dialer;
         heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
         writer = new FrameWriter(connection, messenger.getClock(), peerClock);
+        if (trafficClass == TrafficClass.BULK) {
+            connection.deliverInBackground();
+        }
         lastReceiveTime = messenger.getClock().monotonicNanos();
     }
 
@@ -141,7 +144,7 @@ final class Link {
 
     void tick(long now) {
         unacknowledgedTickCount = writer.hasBytesInFlight() ? unacknowledgedTickCount + 1 : 0;
-        if (++silentTickCount > SILENCE_TIMEOUT_TICKS) {
+        if (++silentTickCount > SILENCE_TIMEOUT_TICKS && !connection.hasUndeliveredFrames()) {
             close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
         } else if (now - writer.getLastSendTime() >= heartbeatIdleNanos) {
             requestFlush();
