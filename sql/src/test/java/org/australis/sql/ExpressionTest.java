@@ -81,10 +81,40 @@ class ExpressionTest {
             TRIM(LEADING '-' FROM dec) => 00:30
             SPLIT_INDEX(dec, ':', 1) => 30
             '5%' LIKE '_!%' ESCAPE '!' => true
+            LOG2(536870912) || ' ' || LOG(2, 8) || ' ' || LOG(E()) || ' ' || CBRT(27) => 29.0 3.0 1.0 3.0
+            ROUND(COSH(1) - SINH(1) + TANH(1) + COT(1), 6) => 1.771566
+            LOG(1, 8) => NULL
+            ISNAN('NaN') AND NOT ISNAN(1) => true
+            LEFT('☃bc', 2) || RIGHT('ab☃', 1) || RIGHT('ab', 5) || LEFT('ab', -1) || RIGHT('ab', -1) => ☃b☃ab
+            LPAD(value, 4, 'é0') || RPAD('abc', 2, '.') || RPAD('a', 3, '.') => é0é7aba..
+            LPAD('a', 9223372036854775807, 'b') => NULL
+            REPEAT('ab', 2) || REVERSE('a🔭') => abab🔭a
+            CONCAT_WS(', ', NULL, 'a', NULL, '', 3) => a, , 3
+            STARTSWITH(dec, '-00') AND ENDS_WITH(dec, '') AND NOT ENDSWITH('0', dec) => true
+            INSTR(dec, ':') + LOCATE('3', dec) => 9
+            REGEXP_EXTRACT('CB07_step2.trigger', 'CB([0-9]+)', 1) => 07
+            REGEXP_EXTRACT(dec, 'x') => NULL
+            REGEXP_REPLACE(dec, '([0-9])0', '<$1>') => -<0>:<3>
+            REGEXP(REPEAT('a', 5000), '(a*)*b') => false
+            DATE_FORMAT(TIMESTAMP '1969-12-31 23:59:59.123456', 'yyyyMMdd HH:mm:ss.SSSSSS') => 19691231 23:59:59.123456
+            TO_TIMESTAMP(1798761600.000001) => 2027-01-01T00:00:00.000001Z
+            DAYOFWEEK(TO_TIMESTAMP('2027-01-03')) + DAYOFYEAR(DATE '2027-02-01') => 33
             """)
     void evaluatesExactly(String text, String expected) {
-        assertThat(evaluateExpression(ExpressionBinder.bindText(SqlText.of(text), FIELDS)))
-                .isEqualTo(expected);
+        assertThat(evaluateText(text)).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = "=>", quoteCharacter = '~', textBlock = """
+            REGEXP_LIKE(dec, '(') => is not a regular expression
+            REGEXP_LIKE(dec, '((a{1000}){1000}){1000}') => exceeds 10000
+            REGEXP_LIKE(dec, value) => must be a text literal
+            DATE_FORMAT(DATE '2027-01-01', 'bb') => is not a date pattern
+            """)
+    void refusesBadPattern(String text, String expectedMessage) {
+        assertThatThrownBy(() -> evaluateText(text))
+                .hasMessageStartingWith("line 1, column 1")
+                .hasMessageContaining(expectedMessage);
     }
 
     @ParameterizedTest
@@ -101,6 +131,10 @@ class ExpressionTest {
         assertThat(evaluateExpression(expression)).isEqualTo("7.0");
         assertThatThrownBy(() -> QueryPlanner.compileExpression(SqlText.of("1.5"), FIELDS, DataType.TIMESTAMP))
                 .hasMessage("line 1, column 1: cannot cast DECIMAL(2, 1) to TIMESTAMP(9)");
+    }
+
+    static String evaluateText(String text) {
+        return evaluateExpression(ExpressionBinder.bindText(SqlText.of(text), FIELDS));
     }
 
     private static String evaluateExpression(Expression expression) {

@@ -5,7 +5,6 @@ import static org.australis.engine.expression.Terms.createCall;
 import static org.australis.engine.expression.Terms.createCondition;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -14,10 +13,15 @@ import org.australis.core.schema.DataType;
 import org.australis.engine.expression.function.Astronomy;
 import org.australis.engine.expression.function.Comparisons;
 import org.australis.engine.expression.function.DoubleArithmetic;
+import org.australis.engine.expression.function.GalacticCoordinates;
+import org.australis.engine.expression.function.Healpix;
 import org.australis.engine.expression.function.LikePattern;
+import org.australis.engine.expression.function.RegularExpression;
+import org.australis.engine.expression.function.Sexagesimal;
 import org.australis.engine.expression.function.Text;
 import org.australis.engine.expression.function.TextFunctions;
 import org.australis.engine.expression.function.TimestampField;
+import org.australis.engine.expression.function.TimestampFormat;
 import org.australis.engine.expression.function.Transcendentals;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
@@ -67,6 +71,7 @@ final class ExpressionLowering {
 
     private static Term lowerCall(ScalarFunction function, List<Operand> operands, DataType type) {
         Operand first = operands.getFirst();
+        LibraryLowering library = new LibraryLowering(operands, type);
         return switch (function) {
             case AND -> createControl(Term.Control.Kind.AND, operands, DataType.BOOLEAN);
             case OR -> createControl(Term.Control.Kind.OR, operands, DataType.BOOLEAN);
@@ -88,33 +93,55 @@ final class ExpressionLowering {
                 ArithmeticLowering.lowerUnary(function, operands, type);
             case GREATEST -> reduceOperands(Comparisons.class, "selectGreatest", operands, type);
             case LEAST -> reduceOperands(Comparisons.class, "selectLeast", operands, type);
-            case SQRT -> callWithDoubles(DoubleArithmetic.class, "computeSquareRoot", operands, type);
-            case LN -> callWithDoubles(Transcendentals.class, "computeLn", operands, type);
-            case LOG10 -> callWithDoubles(Transcendentals.class, "computeLog10", operands, type);
-            case ASIN -> callWithDoubles(Transcendentals.class, "computeAsin", operands, type);
-            case ACOS -> callWithDoubles(Transcendentals.class, "computeAcos", operands, type);
-            case EXP, SIN, COS, TAN, ATAN, ATAN2 ->
-                callWithDoubles(StrictMath.class, function.name().toLowerCase(Locale.ROOT), operands, type);
-            case POWER -> callWithDoubles(StrictMath.class, "pow", operands, type);
-            case DEGREES -> callWithDoubles(StrictMath.class, "toDegrees", operands, type);
-            case RADIANS -> callWithDoubles(StrictMath.class, "toRadians", operands, type);
+            case SQRT -> library.callMethod(DoubleArithmetic.class, "computeSquareRoot");
+            case LN -> library.callMethod(Transcendentals.class, "computeLn");
+            case LOG10 -> library.callMethod(Transcendentals.class, "computeLog10");
+            case LOG2 -> library.callMethod(Transcendentals.class, "computeLog2");
+            case ASIN -> library.callMethod(Transcendentals.class, "computeAsin");
+            case ACOS -> library.callMethod(Transcendentals.class, "computeAcos");
+            case EXP, CBRT, SINH, COSH, TANH, SIN, COS, TAN, ATAN, ATAN2 ->
+                library.callMethod(StrictMath.class, function.name().toLowerCase(Locale.ROOT));
+            case POWER -> library.callMethod(StrictMath.class, "pow");
+            case DEGREES -> library.callMethod(StrictMath.class, "toDegrees");
+            case RADIANS -> library.callMethod(StrictMath.class, "toRadians");
             case CONCAT -> reduceOperands(TextFunctions.class, "concatenate", operands, DataType.VARCHAR);
-            case UPPER -> callWithText("convertToUpperCase", operands, 1);
-            case LOWER -> callWithText("convertToLowerCase", operands, 1);
-            case TRIM -> callWithText("trimBoth", appendDefault(operands, 2, " "), 2);
-            case LTRIM -> callWithText("trimStart", appendDefault(operands, 2, " "), 2);
-            case RTRIM -> callWithText("trimEnd", appendDefault(operands, 2, " "), 2);
-            case CHAR_LENGTH -> callWithText("countCodePoints", operands, 1);
-            case SUBSTRING -> callWithText("extractSubstring", operands, 1);
-            case POSITION -> callWithText("findPosition", operands, 2);
-            case SPLIT_INDEX -> callWithText("extractField", operands, 2);
-            case REPLACE -> callWithText("replaceAll", operands, 3);
+            case UPPER -> library.callMethod(TextFunctions.class, "convertToUpperCase");
+            case LOWER -> library.callMethod(TextFunctions.class, "convertToLowerCase");
+            case TRIM -> lowerTrim("trimBoth", operands);
+            case LTRIM -> lowerTrim("trimStart", operands);
+            case RTRIM -> lowerTrim("trimEnd", operands);
+            case CHAR_LENGTH -> library.callMethod(TextFunctions.class, "countCodePoints");
+            case SUBSTRING -> library.callMethod(TextFunctions.class, "extractSubstring");
+            case POSITION -> library.callMethod(TextFunctions.class, "findPosition");
+            case SPLIT_INDEX -> library.callMethod(TextFunctions.class, "extractField");
+            case REPLACE -> library.callMethod(TextFunctions.class, "replaceAll");
+            case LEFT -> library.callMethod(TextFunctions.class, "extractPrefix");
+            case RIGHT -> library.callMethod(TextFunctions.class, "extractSuffix");
+            case LPAD -> library.callMethod(TextFunctions.class, "padStart");
+            case RPAD -> library.callMethod(TextFunctions.class, "padEnd");
+            case REPEAT -> library.callMethod(TextFunctions.class, "repeatText");
+            case REVERSE -> library.callMethod(TextFunctions.class, "reverseText");
+            case REGEXP_LIKE -> library.callMethod(RegularExpression.class, "containsMatch");
+            case REGEXP_EXTRACT -> library.callMethod(RegularExpression.class, "extractGroup");
+            case REGEXP_REPLACE -> library.callMethod(RegularExpression.class, "replaceMatches");
+            case DATE_FORMAT -> library.callMethod(TimestampFormat.class, "formatTimestamp");
             case LIKE -> lowerLike(appendDefault(operands, 3, ""));
             case EXTRACT -> lowerExtract(first, operands.get(1), type);
-            case ANGULAR_SEPARATION -> callWithDoubles(Astronomy.class, "computeSeparation", operands, type);
+            case ANGULAR_SEPARATION -> library.callMethod(Astronomy.class, "computeSeparation");
             case FROM_MJD -> createCall(Astronomy.class, "convertMjd", coerceToText(first), type.precision());
-            case HMS_TO_DEG -> createCall(Astronomy.class, "convertHms", coerceToText(first));
-            case DMS_TO_DEG -> createCall(Astronomy.class, "convertDms", coerceToText(first));
+            case TO_MJD -> library.callMethod(Astronomy.class, "convertToMjd");
+            case DISPERSION_DELAY -> library.callMethod(Astronomy.class, "computeDispersionDelay");
+            case HMS_TO_DEG -> library.callMethod(Sexagesimal.class, "convertHms");
+            case DMS_TO_DEG -> library.callMethod(Sexagesimal.class, "convertDms");
+            case DEG_TO_HMS -> library.callMethod(Sexagesimal.class, "formatHms");
+            case DEG_TO_DMS -> library.callMethod(Sexagesimal.class, "formatDms");
+            case HEALPIX -> library.callMethod(Healpix.class, "computeIndex");
+            case HEALPIX_TO_RA -> library.callMethod(Healpix.class, "computeCenterRa");
+            case HEALPIX_TO_DEC -> library.callMethod(Healpix.class, "computeCenterDeclination");
+            case GALACTIC_LONGITUDE -> library.callMethod(GalacticCoordinates.class, "computeLongitude");
+            case GALACTIC_LATITUDE -> library.callMethod(GalacticCoordinates.class, "computeLatitude");
+            case GALACTIC_TO_RA -> library.callMethod(GalacticCoordinates.class, "computeRa");
+            case GALACTIC_TO_DEC -> library.callMethod(GalacticCoordinates.class, "computeDeclination");
         };
     }
 
@@ -155,19 +182,9 @@ final class ExpressionLowering {
         return coerce(new Operand(result, operandType), type);
     }
 
-    private static Term callWithDoubles(Class<?> owner, String name, List<Operand> operands, DataType type) {
-        Term result =
-                createCall(owner, name, coerceAll(operands, DataType.DOUBLE).toArray());
-        return coerce(new Operand(result, DataType.DOUBLE), type);
-    }
-
-    /** Calls a function whose first {@code textCount} arguments are text and whose other arguments are integers. */
-    private static Term callWithText(String name, List<Operand> operands, int textCount) {
-        Object[] arguments = new Object[operands.size()];
-        Arrays.setAll(
-                arguments,
-                index -> coerce(operands.get(index), index < textCount ? DataType.VARCHAR : DataType.BIGINT));
-        return createCall(TextFunctions.class, name, arguments);
+    private static Term lowerTrim(String name, List<Operand> operands) {
+        return new LibraryLowering(appendDefault(operands, 2, " "), DataType.VARCHAR)
+                .callMethod(TextFunctions.class, name);
     }
 
     private static List<Operand> appendDefault(List<Operand> operands, int fullCount, String text) {

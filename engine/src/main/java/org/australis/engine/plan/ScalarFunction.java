@@ -57,6 +57,11 @@ public enum ScalarFunction {
     EXP,
     LN,
     LOG10,
+    LOG2,
+    CBRT,
+    SINH,
+    COSH,
+    TANH,
     SIN,
     COS,
     TAN,
@@ -81,6 +86,21 @@ public enum ScalarFunction {
     /** Text, a separator and a zero-based field index. */
     SPLIT_INDEX,
     REPLACE,
+    LEFT,
+    RIGHT,
+    /** Text, the result's length and the padding. So is RPAD. */
+    LPAD,
+    RPAD,
+    REPEAT,
+    REVERSE,
+    /** Text and a pattern. */
+    REGEXP_LIKE,
+    /** Text, a pattern and a group index. The result is empty if there is no match. */
+    REGEXP_EXTRACT,
+    /** Text, a pattern and a replacement. */
+    REGEXP_REPLACE,
+    /** A TIMESTAMP and a pattern. */
+    DATE_FORMAT,
     /** Text, a pattern and an optional escape character. */
     LIKE,
     /**
@@ -94,5 +114,20 @@ public enum ScalarFunction {
     /** Decimal text or a DOUBLE to a TIMESTAMP, rounded once to the precision of the call's type. */
     FROM_MJD,
     HMS_TO_DEG,
-    DMS_TO_DEG
+    DMS_TO_DEG,
+    /** Degrees and an optional count of fractional digits. So is DEG_TO_DMS. */
+    DEG_TO_HMS,
+    DEG_TO_DMS,
+    TO_MJD,
+    /** An order, a right ascension and a declination. */
+    HEALPIX,
+    /** An order and a nested index. So is HEALPIX_TO_DEC. */
+    HEALPIX_TO_RA,
+    HEALPIX_TO_DEC,
+    GALACTIC_LONGITUDE,
+    GALACTIC_LATITUDE,
+    GALACTIC_TO_RA,
+    GALACTIC_TO_DEC,
+    /** A dispersion measure, a frequency and an optional reference frequency, in MHz. The result is seconds. */
+    DISPERSION_DELAY
 }

@@ -7,12 +7,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
+import org.australis.engine.expression.function.EvaluationException;
+import org.australis.engine.expression.function.Text;
 import org.australis.engine.plan.Expression;
 import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Types;
 
 /** The arguments of one call. The getters check an argument's type and apply implicit conversions. */
 record Arguments(String functionName, List<Expression> values) {
+    interface PatternCompiler {
+        void compilePattern(Text pattern) throws EvaluationException;
+    }
+
     int size() {
         return values.size();
     }
@@ -52,6 +58,26 @@ record Arguments(String functionName, List<Expression> values) {
 
     Expression getTimestamp(int index) {
         return getValue(index, DataType.TIMESTAMP);
+    }
+
+    Expression getConverted(int index, DataType type) {
+        return switch (type.kind()) {
+            case DOUBLE -> getDouble(index);
+            case INT, BIGINT -> getInteger(index);
+            default -> getValue(index, type);
+        };
+    }
+
+    /** Returns a text literal that {@code compiler} accepts. */
+    Expression getPattern(int index, PatternCompiler compiler) {
+        String text = Literals.findText(get(index));
+        Expression pattern = require(index, text != null, "a text literal");
+        try {
+            compiler.compilePattern(Text.encode(Objects.requireNonNull(text)));
+        } catch (EvaluationException exception) {
+            throw AustralisException.invalid(String.valueOf(exception.getMessage()));
+        }
+        return pattern;
     }
 
     /** Returns the name of a time unit, which the binder passes as a text literal. */

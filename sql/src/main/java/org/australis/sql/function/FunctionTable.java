@@ -11,6 +11,7 @@ import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Lists;
 
 /** The scalar functions and operators by upper-case name. Each family of functions registers its own. */
 public final class FunctionTable {
@@ -43,6 +44,7 @@ public final class FunctionTable {
         MathFunctions.registerFunctions(this);
         TextFunctions.registerFunctions(this);
         TimeFunctions.registerFunctions(this);
+        AstronomyFunctions.registerFunctions(this);
     }
 
     /** Refuses a name that is not a function, and otherwise returns it. */
@@ -75,6 +77,10 @@ public final class FunctionTable {
         return Expressions.checkLimits(definition.translator().apply(new Arguments(name, arguments)));
     }
 
+    static Expression bindCall(String name, Expression... arguments) {
+        return bindCall(name, List.of(arguments));
+    }
+
     /** Creates a call. Its type is nullable because a failed evaluation yields NULL. */
     static Expression createCall(ScalarFunction function, DataType type, List<Expression> arguments) {
         return new Expression.Call(function, arguments, type.withNullable(true));
@@ -82,6 +88,20 @@ public final class FunctionTable {
 
     void addFunction(String name, int minimumCount, int maximumCount, Function<Arguments, Expression> translator) {
         definitions.put(name, new Definition(minimumCount, maximumCount, translator));
+    }
+
+    /** Adds a function whose arguments are converted to fixed types. */
+    void addSignature(
+            ScalarFunction function, DataType resultType, List<DataType> requiredTypes, DataType... optionalTypes) {
+        List<DataType> types = Lists.concatenate(requiredTypes, List.of(optionalTypes));
+        addFunction(
+                function.name(),
+                requiredTypes.size(),
+                types.size(),
+                arguments -> createCall(
+                        function,
+                        resultType,
+                        arguments.mapAll(index -> arguments.getConverted(index, types.get(index)))));
     }
 
     void addAlias(String alias, String name) {

@@ -1,7 +1,9 @@
 package org.australis.sql.function;
 
+import static org.australis.sql.function.FunctionTable.bindCall;
 import static org.australis.sql.function.FunctionTable.createCall;
 
+import java.util.Collections;
 import java.util.List;
 import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
@@ -10,13 +12,18 @@ import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Types;
 import org.australis.sql.syntax.TypeParser;
 
-/** Mathematical and astronomical functions. */
+/** Mathematical functions. */
 final class MathFunctions {
     private static final List<ScalarFunction> UNARY_FUNCTIONS = List.of(
             ScalarFunction.SQRT,
             ScalarFunction.EXP,
             ScalarFunction.LN,
             ScalarFunction.LOG10,
+            ScalarFunction.LOG2,
+            ScalarFunction.CBRT,
+            ScalarFunction.SINH,
+            ScalarFunction.COSH,
+            ScalarFunction.TANH,
             ScalarFunction.SIN,
             ScalarFunction.COS,
             ScalarFunction.TAN,
@@ -32,7 +39,18 @@ final class MathFunctions {
         UNARY_FUNCTIONS.forEach(function -> addDoubleFunction(table, function, 1));
         addDoubleFunction(table, ScalarFunction.POWER, 2);
         addDoubleFunction(table, ScalarFunction.ATAN2, 2);
-        addDoubleFunction(table, ScalarFunction.ANGULAR_SEPARATION, 4);
+        table.addFunction("LOG", 1, 2, arguments -> {
+            Expression logarithm = bindCall("LN", arguments.getDouble(arguments.size() - 1));
+            return arguments.size() == 1 ? logarithm : bindCall("/", logarithm, bindCall("LN", arguments.getDouble(0)));
+        });
+        table.addFunction(
+                "COT",
+                1,
+                1,
+                arguments -> bindCall("/", Literals.createDouble(1), bindCall("TAN", arguments.getDouble(0))));
+        table.addFunction(
+                "ISNAN", 1, 1, arguments -> bindCall("=", arguments.getDouble(0), Literals.createDouble(Double.NaN)));
+        table.addFunction("E", 0, 0, _ -> Literals.createDouble(Math.E));
         table.addAlias("POW", "POWER");
         table.addFunction("PI", 0, 0, _ -> Literals.createDouble(Math.PI));
         table.addFunction("SIGN", 1, 1, arguments -> {
@@ -51,21 +69,11 @@ final class MathFunctions {
                         arguments.mapAll(index -> index == 0 ? arguments.getNumber(0) : arguments.getInteger(1)));
             });
         }
-        for (ScalarFunction function : List.of(ScalarFunction.HMS_TO_DEG, ScalarFunction.DMS_TO_DEG)) {
-            table.addFunction(
-                    function.name(),
-                    1,
-                    1,
-                    arguments -> createCall(function, DataType.DOUBLE, List.of(arguments.getText(0))));
-        }
+        table.addAlias("TRUNC", "TRUNCATE");
     }
 
     private static void addDoubleFunction(FunctionTable table, ScalarFunction function, int argumentCount) {
-        table.addFunction(
-                function.name(),
-                argumentCount,
-                argumentCount,
-                arguments -> createCall(function, DataType.DOUBLE, arguments.mapAll(arguments::getDouble)));
+        table.addSignature(function, DataType.DOUBLE, Collections.nCopies(argumentCount, DataType.DOUBLE));
     }
 
     private static Expression bindFloorOrCeiling(ScalarFunction function, Arguments arguments) {

@@ -5,6 +5,7 @@ import static org.australis.sql.function.FunctionTable.createCall;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
+import org.australis.engine.expression.function.TimestampFormat;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Lists;
@@ -14,7 +15,6 @@ import org.australis.sql.parse.IntervalParser;
 
 /** Functions of timestamps. All of them are exact to the nanosecond and use UTC. */
 final class TimeFunctions {
-    private static final DataType MICROSECOND_TIMESTAMP = new DataType(DataType.Kind.TIMESTAMP, 6, 0, true);
     private static final List<String> FIELDS_WITH_FUNCTIONS =
             List.of("YEAR", "QUARTER", "MONTH", "WEEK", "DAY", "HOUR", "MINUTE", "SECOND");
     private static final List<String> FIELDS = Lists.concatenate(
@@ -39,12 +39,28 @@ final class TimeFunctions {
             return createCall(
                     ScalarFunction.DIVIDE, DataType.BIGINT, List.of(difference, getUnitInterval(arguments, 0)));
         });
-        table.addFunction("FROM_MJD", 1, 1, arguments -> {
-            boolean isExact = arguments.hasKind(0, DataType.Kind.VARCHAR)
-                    || Types.isExact(arguments.get(0).type());
-            Expression value = isExact ? Types.castValue(arguments.get(0), DataType.VARCHAR) : arguments.getDouble(0);
-            return createCall(ScalarFunction.FROM_MJD, MICROSECOND_TIMESTAMP, List.of(value));
-        });
+        table.addAlias("DAYOFMONTH", "DAY");
+        table.addFunction("DAYOFYEAR", 1, 1, arguments -> extractField("DOY", arguments.getTimestamp(0)));
+        table.addFunction("DAYOFWEEK", 1, 1, arguments -> extractField("DOW", arguments.getTimestamp(0)));
+        table.addFunction(
+                "DATE_FORMAT",
+                2,
+                2,
+                arguments -> createCall(
+                        ScalarFunction.DATE_FORMAT,
+                        DataType.VARCHAR,
+                        List.of(arguments.getTimestamp(0), arguments.getPattern(1, TimestampFormat::compilePattern))));
+        table.addFunction(
+                "TO_TIMESTAMP",
+                1,
+                1,
+                arguments -> arguments.hasKind(0, DataType.Kind.VARCHAR)
+                        ? Types.castValue(arguments.get(0), DataType.TIMESTAMP)
+                        : FunctionTable.bindCall(
+                                "TIMESTAMPADD",
+                                Literals.createText("SECOND"),
+                                arguments.getNumber(0),
+                                Literals.createText("1970-01-01")));
     }
 
     /** Binds {@code FLOOR(timestamp TO unit)} or the same form of CEIL. */

@@ -2,9 +2,6 @@ package org.australis.engine.expression.function;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.NumberParser;
@@ -15,10 +12,8 @@ public final class Astronomy {
     private static final BigDecimal UNIX_EPOCH_MJD = BigDecimal.valueOf(40_587);
     private static final BigDecimal SECONDS_PER_DAY = BigDecimal.valueOf(86_400);
 
-    /** A sign and one to three fields, of which the last may have a fraction. */
-    private static final Pattern SEXAGESIMAL = Pattern.compile("([+\\-\u2212]?) ?(\\d{1,3})"
-            + "(?:[:hd\u00b0\\s]{1,3}(\\d{1,2})(?:[:m'\u2032\\s]{1,3}(\\d{1,2}))?)?(\\.\\d*)?"
-            + "[:hdms'\"\u00b0\u2032\u2033]?");
+    /** In MHz^2 s cm^3 / pc (Lorimer and Kramer, Handbook of Pulsar Astronomy, 2005). */
+    private static final double DISPERSION_CONSTANT = 4148.808;
 
     private Astronomy() {}
 
@@ -66,32 +61,37 @@ public final class Astronomy {
         return nanos.longValue();
     }
 
-    public static double convertHms(Text text) throws EvaluationException {
-        return 15 * parseSexagesimal(text.toString(), 24, "hh:mm:ss.s");
+    /** Every day has 86,400 seconds, as in {@link #convertMjd}. */
+    public static double convertToMjd(long timestamp) {
+        long day = SECONDS_PER_DAY.longValue() * Timestamps.SECOND;
+        return (Math.floorDiv(timestamp, day) + UNIX_EPOCH_MJD.longValue())
+                + (double) Math.floorMod(timestamp, day) / day;
     }
 
-    public static double convertDms(Text text) throws EvaluationException {
-        return parseSexagesimal(text.toString(), 360, "+dd:mm:ss.s");
+    /** Returns the seconds by which a pulse at {@code frequency}, in MHz, trails one at infinite frequency. */
+    public static double computeDispersionDelay(double dm, double frequency) throws EvaluationException {
+        if (frequency <= 0) {
+            throw new EvaluationException("a frequency must be positive, but is " + frequency + " MHz");
+        }
+        return DISPERSION_CONSTANT * dm / (frequency * frequency);
     }
 
-    private static double parseSexagesimal(String text, int maximum, String format) throws EvaluationException {
-        Matcher matcher = SEXAGESIMAL.matcher(text.strip());
-        if (!matcher.matches()) {
-            throw new EvaluationException(Values.quoteText(text) + " is not a coordinate of the form " + format);
+    public static double computeDispersionDelay(double dm, double frequency, double referenceFrequency)
+            throws EvaluationException {
+        return computeDispersionDelay(dm, frequency) - computeDispersionDelay(dm, referenceFrequency);
+    }
+
+    static void checkPosition(double longitude, double latitude) throws EvaluationException {
+        if (!Double.isFinite(longitude) || !(Math.abs(latitude) <= 90)) {
+            throw new EvaluationException("position (" + longitude + ", " + latitude
+                    + ") needs a finite longitude and a latitude from -90 to 90 degrees");
         }
-        double[] fields = new double[3];
-        for (int index = 0; index < fields.length && matcher.group(index + 2) != null; index++) {
-            boolean isLast = index == fields.length - 1 || matcher.group(index + 3) == null;
-            String fraction = isLast ? Objects.requireNonNullElse(matcher.group(5), "") : "";
-            fields[index] = Double.parseDouble(matcher.group(index + 2) + fraction);
-        }
-        double magnitude = fields[0] + fields[1] / 60 + fields[2] / 3600;
-        // Catalogues that round 59.96 seconds print 60.0.
-        if (magnitude > maximum || fields[1] > 60 || fields[2] > 60) {
-            throw new EvaluationException("coordinate " + Values.quoteText(text) + " is out of range: its fields are "
-                    + "at most " + maximum + ", 60 and 60");
-        }
-        return matcher.group(1).isEmpty() || matcher.group(1).equals("+") ? magnitude : -magnitude;
+    }
+
+    /** Returns the equal angle in {@code [0, 360)}. */
+    static double wrapLongitude(double longitude) {
+        double remainder = longitude % 360;
+        return remainder <= 0 ? (remainder + 360) % 360 : remainder;
     }
 
     private static double computeHaversine(double angle) {

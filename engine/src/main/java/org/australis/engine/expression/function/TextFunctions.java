@@ -109,6 +109,41 @@ public final class TextFunctions {
         return Text.encode(text.toString().replace(target.toString(), replacement.toString()));
     }
 
+    public static Text extractPrefix(Text text, long length) {
+        return new Text(text.data(), text.from(), skipCodePoints(text, text.from(), length));
+    }
+
+    public static Text extractSuffix(Text text, long length) {
+        return extractSubstring(text, countCodePoints(text) - Math.max(length, 0) + 1);
+    }
+
+    public static Text padStart(Text text, long length, Text padding) throws EvaluationException {
+        return concatenate(createPadding(text, length, padding), extractPrefix(text, length));
+    }
+
+    public static Text padEnd(Text text, long length, Text padding) throws EvaluationException {
+        return concatenate(extractPrefix(text, length), createPadding(text, length, padding));
+    }
+
+    public static Text repeatText(Text text, long count) throws EvaluationException {
+        int repeatCount = Math.clamp(count, 0, Integer.MAX_VALUE);
+        checkLength((long) repeatCount * text.length());
+        return Text.encode(text.toString().repeat(repeatCount));
+    }
+
+    public static Text reverseText(Text text) {
+        return Text.encode(new StringBuilder(text.toString()).reverse().toString());
+    }
+
+    private static Text createPadding(Text text, long length, Text padding) throws EvaluationException {
+        if (length < 0 || padding.length() == 0) {
+            throw new EvaluationException(
+                    "cannot pad to length " + length + " with " + Values.quoteText(padding.toString()));
+        }
+        long missingCount = length - countCodePoints(text);
+        return extractPrefix(repeatText(padding, Math.ceilDiv(missingCount, countCodePoints(padding))), missingCount);
+    }
+
     /** Returns the offset that is {@code count} code points after {@code offset}, or the end of the text. */
     static int skipCodePoints(Text text, int offset, long count) {
         int index = offset;
@@ -133,7 +168,7 @@ public final class TextFunctions {
         return (value & 0xC0) == 0x80;
     }
 
-    private static int checkLength(long length) throws EvaluationException {
+    static int checkLength(long length) throws EvaluationException {
         if (length > MAX_RESULT_BYTES) {
             throw new EvaluationException("text of " + length + " bytes exceeds the limit of " + MAX_RESULT_BYTES);
         }

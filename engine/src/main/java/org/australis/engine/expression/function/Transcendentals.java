@@ -12,6 +12,12 @@ public final class Transcendentals {
         return StrictMath.log10(checkDomain("LOG10", value, value <= 0));
     }
 
+    public static double computeLog2(double value) throws EvaluationException {
+        // Separating the exponent makes the result exact for powers of two.
+        int exponent = Math.getExponent(checkDomain("LOG2", value, value <= 0) * Math.sqrt(2));
+        return exponent + StrictMath.log(Math.scalb(value, -exponent)) / StrictMath.log(2);
+    }
+
     public static double computeAsin(double value) throws EvaluationException {
         return StrictMath.asin(checkDomain("ASIN", value, Math.abs(value) > 1));
     }

@@ -1,0 +1,67 @@
+package org.australis.engine.expression.function;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import org.australis.core.value.Values;
+
+/** Regular expressions in RE2 syntax. A match takes linear time, so no pattern can block a node by backtracking. */
+public final class RegularExpression {
+    private static final int MAX_EXPANDED_LENGTH = 10_000;
+    private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d+,)?(\\d{1,4}),?\\}");
+
+    private RegularExpression() {}
+
+    public static Pattern compilePattern(Text text) throws EvaluationException {
+        String source = text.toString();
+        // RE2/J copies a group for each repetition, and does not limit the product of nested counts.
+        double expandedLength = source.length();
+        for (Matcher matcher = GROUP_REPETITION.matcher(source); matcher.find(); ) {
+            expandedLength *= Math.max(1, Integer.parseInt(matcher.group(1)));
+        }
+        if (expandedLength > MAX_EXPANDED_LENGTH) {
+            throw new EvaluationException("the length of regular expression " + Values.quoteText(source)
+                    + " times the repetition counts of its groups exceeds " + MAX_EXPANDED_LENGTH);
+        }
+        try {
+            return Pattern.compile(source);
+        } catch (PatternSyntaxException exception) {
+            throw new EvaluationException(
+                    Values.quoteText(source) + " is not a regular expression: " + exception.getDescription());
+        }
+    }
+
+    public static boolean containsMatch(Text text, Pattern pattern) {
+        return pattern.matcher(text.toString()).find();
+    }
+
+    /** Returns a group of the first match. It is empty if there is no match or the group takes no part in it. */
+    public static Text extractGroup(Text text, Pattern pattern, long groupIndex) throws EvaluationException {
+        if (groupIndex < 0 || groupIndex > pattern.groupCount()) {
+            throw new EvaluationException(Values.quoteText(pattern.pattern()) + " has no group " + groupIndex);
+        }
+        Matcher matcher = pattern.matcher(text.toString());
+        String group = matcher.find() ? matcher.group((int) groupIndex) : null;
+        return Text.encode(group == null ? "" : group);
+    }
+
+    public static Text replaceMatches(Text text, Pattern pattern, Text replacement) throws EvaluationException {
+        Matcher matcher = pattern.matcher(text.toString());
+        String template = replacement.toString();
+        long referenceCount =
+                template.chars().filter(character -> character == '$').count();
+        StringBuilder result = new StringBuilder();
+        try {
+            while (matcher.find()) {
+                TextFunctions.checkLength(result.length() + referenceCount * (matcher.end() - matcher.start()));
+                matcher.appendReplacement(result, template);
+            }
+        } catch (IllegalArgumentException | IndexOutOfBoundsException exception) {
+            throw new EvaluationException("replacement " + Values.quoteText(template) + " names no group of "
+                    + Values.quoteText(pattern.pattern()));
+        }
+        Text replaced = Text.encode(matcher.appendTail(result).toString());
+        TextFunctions.checkLength(replaced.length());
+        return replaced;
+    }
+}

@@ -1,0 +1,87 @@
+package org.australis.engine.expression.function;
+
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.australis.core.value.Values;
+
+/** Converts between degrees and coordinates in hours or degrees, minutes and seconds. */
+public final class Sexagesimal {
+    private static final int MAX_DIGIT_COUNT = 9;
+
+    /** A sign and one to three fields, of which the last may have a fraction. */
+    private static final Pattern SEXAGESIMAL = Pattern.compile("([+\\-\u2212]?) ?(\\d{1,3})"
+            + "(?:[:hd\u00b0\\s]{1,3}(\\d{1,2})(?:[:m'\u2032\\s]{1,3}(\\d{1,2}))?)?(\\.\\d*)?"
+            + "[:hdms'\"\u00b0\u2032\u2033]?");
+
+    private Sexagesimal() {}
+
+    public static Text formatHms(double degrees) throws EvaluationException {
+        return formatHms(degrees, 3);
+    }
+
+    public static Text formatHms(double degrees, long digitCount) throws EvaluationException {
+        long unitsPerSecond = computeUnitsPerSecond(digitCount);
+        Astronomy.checkPosition(degrees, 0);
+        long units = Math.round(Astronomy.wrapLongitude(degrees) * 240 * unitsPerSecond);
+        return formatFields("", units % (86_400 * unitsPerSecond), unitsPerSecond);
+    }
+
+    public static Text formatDms(double degrees) throws EvaluationException {
+        return formatDms(degrees, 2);
+    }
+
+    public static Text formatDms(double degrees, long digitCount) throws EvaluationException {
+        long unitsPerSecond = computeUnitsPerSecond(digitCount);
+        if (!(Math.abs(degrees) <= 360)) {
+            throw new EvaluationException("angle " + degrees + " is outside -360 to 360 degrees");
+        }
+        return formatFields(
+                degrees < 0 ? "-" : "+", Math.round(Math.abs(degrees) * 3600 * unitsPerSecond), unitsPerSecond);
+    }
+
+    public static double convertHms(Text text) throws EvaluationException {
+        return 15 * parseSexagesimal(text.toString(), 24, "hh:mm:ss.s");
+    }
+
+    public static double convertDms(Text text) throws EvaluationException {
+        return parseSexagesimal(text.toString(), 360, "+dd:mm:ss.s");
+    }
+
+    private static double parseSexagesimal(String text, int maximum, String format) throws EvaluationException {
+        Matcher matcher = SEXAGESIMAL.matcher(text.strip());
+        if (!matcher.matches()) {
+            throw new EvaluationException(Values.quoteText(text) + " is not a coordinate of the form " + format);
+        }
+        double[] fields = new double[3];
+        for (int index = 0; index < fields.length && matcher.group(index + 2) != null; index++) {
+            boolean isLast = index == fields.length - 1 || matcher.group(index + 3) == null;
+            String fraction = isLast ? Objects.requireNonNullElse(matcher.group(5), "") : "";
+            fields[index] = Double.parseDouble(matcher.group(index + 2) + fraction);
+        }
+        double magnitude = fields[0] + fields[1] / 60 + fields[2] / 3600;
+        // Catalogues that round 59.96 seconds print 60.0.
+        if (magnitude > maximum || fields[1] > 60 || fields[2] > 60) {
+            throw new EvaluationException("coordinate " + Values.quoteText(text) + " is out of range: its fields are "
+                    + "at most " + maximum + ", 60 and 60");
+        }
+        return matcher.group(1).isEmpty() || matcher.group(1).equals("+") ? magnitude : -magnitude;
+    }
+
+    private static long computeUnitsPerSecond(long digitCount) throws EvaluationException {
+        if (digitCount < 0 || digitCount > MAX_DIGIT_COUNT) {
+            throw new EvaluationException(
+                    "the count of fractional digits must be from 0 to " + MAX_DIGIT_COUNT + ", but is " + digitCount);
+        }
+        return Math.powExact(10L, (int) digitCount);
+    }
+
+    private static Text formatFields(String sign, long units, long unitsPerSecond) {
+        long seconds = units / unitsPerSecond;
+        String fraction = Long.toString(unitsPerSecond + units % unitsPerSecond).substring(1);
+        return Text.encode(
+                String.format(Locale.ROOT, "%s%02d:%02d:%02d", sign, seconds / 3600, seconds / 60 % 60, seconds % 60)
+                        + (fraction.isEmpty() ? "" : "." + fraction));
+    }
+}
