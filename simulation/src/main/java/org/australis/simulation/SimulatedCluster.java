@@ -28,9 +28,10 @@ public final class SimulatedCluster {
     private static final long CALL_TIMEOUT_NANOS = 60 * Timestamps.SECOND;
 
     private final SimulatedWorld world;
-    private final ClusterConfig config;
+    private final long maxChunkBytes;
     private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
     private final AdminClient admin;
+    private ClusterConfig config;
 
     /** Starts the nodes and runs the world until all of them are ready. The admin client is in the first region. */
     public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
@@ -41,23 +42,8 @@ public final class SimulatedCluster {
     public SimulatedCluster(SimulatedWorld world, ClusterConfig config, long maxChunkBytes) {
         this.world = world;
         this.config = config;
-        for (ClusterConfig.Node node : config.nodes()) {
-            world.addProcess(node.name(), node.region()).start(environment -> {
-                ClusterNode clusterNode = new ClusterNode(
-                        Endpoints.create(
-                                node.name(),
-                                node.region(),
-                                config,
-                                environment,
-                                TOKEN,
-                                true,
-                                failure -> reportFailure(node.name(), failure)),
-                        () -> 0,
-                        maxChunkBytes);
-                nodes.put(node.name(), clusterNode);
-                clusterNode.start();
-            });
-        }
+        this.maxChunkBytes = maxChunkBytes;
+        config.nodes().forEach(node -> startNode(node.name()));
         admin = new AdminClient(createClient("admin", config.listRegions().getFirst()));
         long deadline = world.getTime() + CALL_TIMEOUT_NANOS;
         while (!await(admin.getStatus("")).ready()) {
@@ -70,6 +56,25 @@ public final class SimulatedCluster {
 
     public ClusterConfig getConfig() {
         return config;
+    }
+
+    /** Sets the configuration of the processes that start or restart from now on. */
+    public void setConfig(ClusterConfig config) {
+        this.config = config;
+    }
+
+    /** Starts a node of the configuration that has no process yet. */
+    public void startNode(String name) {
+        String region = config.getNode(name).region();
+        world.addProcess(name, region).start(environment -> {
+            ClusterNode clusterNode = new ClusterNode(
+                    Endpoints.create(
+                            name, region, config, environment, TOKEN, true, failure -> reportFailure(name, failure)),
+                    () -> 0,
+                    maxChunkBytes);
+            nodes.put(name, clusterNode);
+            clusterNode.start();
+        });
     }
 
     public AdminClient getAdmin() {

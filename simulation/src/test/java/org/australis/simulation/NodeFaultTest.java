@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.workload.InputData;
@@ -173,6 +174,39 @@ class NodeFaultTest {
                 .getDisk();
         disk.setCapacity(disk.getUsedBytes() + 1000);
         simulation.runFor(30 * SECOND);
+        simulation.verify();
+    }
+
+    @Test
+    void everyDiskIsFullUntilSpaceIsFreed() {
+        Simulation simulation = Scenarios.startMixedLoad(14);
+        simulation.runFor(15 * SECOND);
+        for (ClusterConfig.Node node : simulation.getCluster().getConfig().nodes()) {
+            SimulatedDisk disk = getNode(simulation, node.name()).getDisk();
+            disk.setCapacity(disk.getUsedBytes());
+        }
+        simulation.runFor(30 * SECOND);
+        assertThat(simulation.getSource(0).getOutstandingCount()).isGreaterThan(100);
+        simulation.verify();
+    }
+
+    /** The member that takes over starts its scan later, and so cuts the pane into other segments. */
+    @Test
+    void switchOfTheScanReplicaInsideAPaneCountsNothingTwice() {
+        Simulation simulation = new Simulation(
+                15,
+                Scenarios.THREE_REGIONS,
+                List.of(TUMBLE, QuerySpec.of(QueryTemplate.HOP), QuerySpec.of(QueryTemplate.LONG_HOP)));
+        for (long offsetMillis = 30; offsetMillis < 1000; offsetMillis += 190) {
+            simulation.runFor(SECOND - simulation.getEventTime() % SECOND + offsetMillis * Timestamps.MILLISECOND);
+            SimulatedProcess primary = getNode(
+                    simulation,
+                    simulation.getCluster().listMembers(InputData.EVENTS, "r2").getFirst());
+            primary.pause();
+            simulation.runFor(1300 * Timestamps.MILLISECOND);
+            primary.resume();
+            simulation.runFor(5 * SECOND);
+        }
         simulation.verify();
     }
 

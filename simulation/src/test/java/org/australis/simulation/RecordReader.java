@@ -10,6 +10,7 @@ import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
@@ -17,6 +18,7 @@ import org.australis.simulation.workload.Row;
 /** A subscription that is outside the invariants, because it is expected to fail or to begin late. */
 final class RecordReader implements QueryListener {
     private final List<Row> rows = new ArrayList<>();
+    private final List<Row> tentativeRows = new ArrayList<>();
     private Schema schema = Schema.of();
     private long from = Timestamps.END;
     private long frontier = Timestamps.BEGINNING;
@@ -24,8 +26,19 @@ final class RecordReader implements QueryListener {
 
     /** Subscribes in a new process of region r1. */
     RecordReader(Simulation simulation, String query, long requestedFrom) {
-        String name = "reader-" + simulation.getWorld().listProcesses().size();
-        new QuerySubscription(simulation.getCluster().createClient(name, "r1"), query, requestedFrom, this);
+        this(
+                simulation
+                        .getCluster()
+                        .createClient(
+                                "reader-"
+                                        + simulation.getWorld().listProcesses().size(),
+                                "r1"),
+                query,
+                requestedFrom);
+    }
+
+    RecordReader(Endpoint endpoint, String query, long requestedFrom) {
+        new QuerySubscription(endpoint, query, requestedFrom, this);
     }
 
     @Override
@@ -39,12 +52,30 @@ final class RecordReader implements QueryListener {
             from = Math.min(from, stable.from());
             frontier = stable.to();
             rows.addAll(Row.listRows(stable.rows(), schema));
+        } else if (event instanceof QueryEvent.Tentative tentative) {
+            tentativeRows.addAll(Row.listRows(tentative.rows(), schema));
+        } else if (event instanceof QueryEvent.Undo undo) {
+            tentativeRows.removeIf(row -> row.time() >= undo.from() && row.time() < undo.to());
         }
     }
 
     @Override
     public void onFailure(AustralisException error) {
         failure = String.valueOf(error.getMessage());
+    }
+
+    List<Row> getStableRows() {
+        return rows;
+    }
+
+    /** Returns the tentative rows that have not been undone. */
+    List<Row> getTentativeRows() {
+        return tentativeRows;
+    }
+
+    /** Returns the values of each stable row as text, such as {@code [1, null]}. */
+    List<String> formatStableValues() {
+        return rows.stream().map(row -> row.values().toString()).toList();
     }
 
     String getFailure() {

@@ -43,7 +43,8 @@ final class SimulatedConnection implements Transport.Connection {
             throw new IllegalStateException("send was called before onConnect");
         }
         transmissionEndTime = Math.max(transmissionEndTime, events.getTime()) + network.recordFrame(frame);
-        enqueue(false, () -> getPeer().notifyFrame(frame));
+        byte[] deliveredFrame = network.interceptFrame(transport.getScheduler().getProcessName(), frame);
+        enqueue(false, () -> getPeer().notifyFrame(deliveredFrame));
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class SimulatedNetwork {
     private long remoteRoundTripNanos = 40 * Timestamps.MILLISECOND;
     private double jitterFraction = 0.1;
     private long bytesPerSecond = 125_000_000;
+    private BiFunction<String, byte[], byte[]> interceptor = (_, frame) -> frame;
     private long frameCount;
     private long byteCount;
     private long connectCount;
@@ -115,6 +117,11 @@ public final class SimulatedNetwork {
         return !isBlocked(first, second) && !isBlocked(second, first);
     }
 
+    /** Sets a function from the sender's name and each sent frame to the frame that is delivered. */
+    public void setInterceptor(BiFunction<String, byte[], byte[]> interceptor) {
+        this.interceptor = interceptor;
+    }
+
     public long getFrameCount() {
         return frameCount;
     }
@@ -159,6 +166,10 @@ public final class SimulatedNetwork {
         byteCount += frame.length;
         traceHash = (traceHash * 31 + events.getTime()) * 31 + Arrays.hashCode(frame);
         return frame.length * Timestamps.SECOND / bytesPerSecond;
+    }
+
+    byte[] interceptFrame(String senderName, byte[] frame) {
+        return interceptor.apply(senderName, frame);
     }
 
     void recordConnect() {

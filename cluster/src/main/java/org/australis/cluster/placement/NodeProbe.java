@@ -50,6 +50,15 @@ public final class NodeProbe {
                 .thenApply(results -> unreachableNodes);
     }
 
+    /** Probes the nodes one after the other, up to the first that answers. */
+    CompletableFuture<Boolean> isAnyReachable(List<String> nodeNames) {
+        return nodeNames.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : sendPing(nodeNames.getFirst())
+                        .thenApply(_ -> true)
+                        .exceptionallyCompose(_ -> isAnyReachable(nodeNames.subList(1, nodeNames.size())));
+    }
+
     CompletableFuture<AdminMethods.PingResponse> sendPing(String node) {
         return endpoint.rpc().call(node, AdminMethods.PING, new AdminMethods.Ping(), TIMEOUT_NANOS);
     }

@@ -4,66 +4,90 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.DisplacementEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.ReplacementEntry;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The next step in replacing the fragment replicas of one region's lost nodes. A replica is first added in the same
- * region, which keeps the delay budget valid. The old one is evicted only when the new one's durable checkpoint has caught up
- * with another replica's, so the last copy of a record is never given up.
+ * The next step in replacing the fragment replicas of lost nodes. A replica is first added. The old one is evicted only
+ * when the new one's durable checkpoint has caught up with another replica's, so the last copy of a record is never given
+ * up.
  */
 final class ReplacementPlanner {
+    /**
+     * The nodes as one monitor sees them.
+     *
+     * @param watched the nodes whose replicas this monitor replaces
+     * @param lost the nodes that have been unreachable for long enough to be replaced
+     */
+    record ProbeResult(Set<String> watched, List<String> reachable, Set<String> lost) {}
+
+    private final ClusterConfig config;
     private final CatalogSnapshot snapshot;
-    private final List<String> regionNodes;
-    private final Set<String> unreachableNodes;
-    private final Set<String> lostNodes;
+    private final ProbeResult nodes;
+    private final ReplacementSelector selector;
     private final Transaction transaction = Transaction.create();
     private final Map<String, QueryEntry> changedQueries = new TreeMap<>();
 
-    /** {@code lostNodes} are the {@code unreachableNodes} that have been so for long enough to be replaced. */
-    ReplacementPlanner(
-            CatalogSnapshot snapshot, List<String> regionNodes, Set<String> unreachableNodes, Set<String> lostNodes) {
+    ReplacementPlanner(ClusterConfig config, CatalogSnapshot snapshot, ProbeResult nodes) {
+        this.config = config;
         this.snapshot = snapshot;
-        this.regionNodes = regionNodes;
-        this.unreachableNodes = unreachableNodes;
-        this.lostNodes = lostNodes;
+        this.nodes = nodes;
+        selector = new ReplacementSelector(config, snapshot);
     }
 
-    /** Returns the replacements in progress in this region. */
-    List<ReplacementEntry> listReplacements() {
+    /** Returns the replacements in progress that the monitor of {@code watchedNodes} advances. */
+    static List<ReplacementEntry> listReplacements(CatalogSnapshot snapshot, Set<String> watchedNodes) {
         return snapshot.list(ReplacementEntry.KIND).stream()
-                .filter(entry -> regionNodes.contains(entry.oldNode()))
+                .filter(entry -> watchedNodes.contains(entry.move() ? entry.newNode() : entry.oldNode()))
                 .toList();
     }
 
-    /** Returns the fragment's replicas, or none if its query has been purged. */
+    /** Returns the fragment's replicas, or none if it is no longer hosted. */
     List<String> listReplicas(ReplacementEntry entry) {
-        QueryEntry query = findQuery(entry.query());
-        return query == null || query.id() != entry.queryId()
-                ? List.of()
-                : query.listReplicas(entry.stage(), entry.partition());
+        QueryEntry query = findHostedQuery(entry.query(), entry.queryId(), entry.stage());
+        return query == null ? List.of() : query.listReplicas(entry.stage(), entry.partition());
     }
 
     /** Adds a replica to each replicated fragment that has one on a lost node. */
-    void startReplacements(NodeLoads loads) {
-        for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            for (int stage = query.findFirstHostedStage();
-                    stage < query.stages().size();
-                    stage++) {
-                for (int partition = 0;
-                        partition < query.plan().stages().get(stage).partitionCount();
-                        partition++) {
-                    startReplacement(query, stage, partition, loads);
+    void startReplacements() {
+        for (String node :
+                nodes.lost().stream().filter(nodes.watched()::contains).toList()) {
+            for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
+                for (int stage = query.findFirstHostedStage();
+                        stage < query.stages().size();
+                        stage++) {
+                    for (int partition = 0;
+                            partition < query.plan().stages().get(stage).partitionCount();
+                            partition++) {
+                        startReplacement(query, stage, partition, node, nodes.reachable(), false);
+                    }
                 }
+            }
+        }
+    }
+
+    /** Begins to move back the replicas that left {@code region} while it was lost. */
+    void startReturns(String region) {
+        List<String> candidates = config.listNodeNames(region).stream()
+                .filter(nodes.reachable()::contains)
+                .toList();
+        for (DisplacementEntry entry : snapshot.list(DisplacementEntry.KIND)) {
+            QueryEntry query = findHostedQuery(entry.query(), entry.queryId(), entry.stage());
+            if (query == null) {
+                transaction.requireUnchanged(snapshot, DisplacementEntry.KIND, entry.toName());
+                transaction.delete(DisplacementEntry.KIND, entry.toName());
+            } else if (entry.homeRegion().equals(region)) {
+                startReplacement(query, entry.stage(), entry.partition(), entry.node(), candidates, true);
             }
         }
     }
@@ -73,7 +97,8 @@ final class ReplacementPlanner {
             ReplacementEntry entry, List<FragmentStatus> statuses, List<FragmentStatus> previousStatuses) {
         List<String> replicas = new ArrayList<>(listReplicas(entry));
         if (!replicas.isEmpty()) {
-            boolean abandoned = lostNodes.contains(entry.newNode()) || !unreachableNodes.contains(entry.oldNode());
+            boolean abandoned = nodes.lost().contains(entry.newNode())
+                    || (!entry.move() && nodes.reachable().contains(entry.oldNode()));
             long start = snapshot.get(QueryEntry.KIND, entry.query()).computeInputStart();
             Predicate<String> isNewNode = entry.newNode()::equals;
             Predicate<String> isKept = abandoned ? isNewNode.negate() : isNewNode;
@@ -88,6 +113,7 @@ final class ReplacementPlanner {
             replicas.remove(entry.newNode());
             if (!abandoned) {
                 replicas.set(replicas.indexOf(entry.oldNode()), entry.newNode());
+                updateDisplacement(entry);
             }
             setReplicas(entry, replicas);
         }
@@ -105,34 +131,40 @@ final class ReplacementPlanner {
         return transaction.expectedVersions().isEmpty() ? null : transaction;
     }
 
-    private void startReplacement(QueryEntry query, int stage, int partition, NodeLoads loads) {
+    /** Does nothing unless {@code oldNode} is one of several replicas and the fragment has no other replacement. */
+    private void startReplacement(
+            QueryEntry query, int stage, int partition, String oldNode, List<String> candidates, boolean move) {
         List<String> replicas = new ArrayList<>(query.listReplicas(stage, partition));
-        Optional<String> oldNode = replicas.stream().filter(lostNodes::contains).findFirst();
-        List<String> candidates = regionNodes.stream()
-                .filter(node -> !unreachableNodes.contains(node) && !replicas.contains(node))
-                .toList();
         String name = ReplacementEntry.formatName(query.id(), stage, partition);
-        if (oldNode.isEmpty()
+        if (!replicas.contains(oldNode)
                 || replicas.size() < 2
-                || candidates.isEmpty()
-                || snapshot.getEntryVersion(ReplacementEntry.KIND, name) != 0) {
+                || replicas.containsAll(candidates)
+                || snapshot.getEntryVersion(ReplacementEntry.KIND, name) != 0
+                || transaction.puts().containsKey(ReplacementEntry.KIND.toKey(name))) {
             return;
         }
-        String newNode = new Candidates<>(candidates)
-                .preferMatching(node -> query.stages().stream()
-                        .flatMap(other -> other.replicasByPartition().stream())
-                        .noneMatch(nodes -> nodes.contains(node)))
-                .preferLowest(loads::getLoad)
-                .getFirst();
-        loads.addLoad(
-                newNode,
-                NodeLoads.estimateFragmentLoad(
-                        query.plan(), query.plan().stages().get(stage)));
+        String newNode = selector.selectNode(query, stage, partition, oldNode, candidates);
         ReplacementEntry entry =
-                new ReplacementEntry(query.name(), query.id(), stage, partition, oldNode.get(), newNode);
+                new ReplacementEntry(query.name(), query.id(), stage, partition, oldNode, newNode, move);
         replicas.add(newNode);
         setReplicas(entry, replicas);
         transaction.put(ReplacementEntry.KIND, name, entry);
+    }
+
+    /** Passes the home region of the evicted replica on to the new one. */
+    private void updateDisplacement(ReplacementEntry entry) {
+        DisplacementEntry previous =
+                snapshot.find(DisplacementEntry.KIND, DisplacementEntry.formatName(entry.toName(), entry.oldNode()));
+        String homeRegion = config.getNode(entry.oldNode()).region();
+        if (previous != null) {
+            homeRegion = previous.homeRegion();
+            transaction.delete(DisplacementEntry.KIND, previous.toName());
+        }
+        if (!config.getNode(entry.newNode()).region().equals(homeRegion)) {
+            DisplacementEntry next = new DisplacementEntry(
+                    entry.query(), entry.queryId(), entry.stage(), entry.partition(), entry.newNode(), homeRegion);
+            transaction.put(DisplacementEntry.KIND, next.toName(), next);
+        }
     }
 
     private static long findCheckpointTime(
@@ -145,6 +177,11 @@ final class ReplacementPlanner {
                 .mapToLong(FragmentStatus::checkpointTime)
                 .max()
                 .orElse(Timestamps.BEGINNING);
+    }
+
+    private @Nullable QueryEntry findHostedQuery(String name, long queryId, int stage) {
+        QueryEntry query = findQuery(name);
+        return query != null && query.id() == queryId && stage >= query.findFirstHostedStage() ? query : null;
     }
 
     private @Nullable QueryEntry findQuery(String name) {

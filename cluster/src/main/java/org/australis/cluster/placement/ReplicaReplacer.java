@@ -1,9 +1,7 @@
 package org.australis.cluster.placement;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -19,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replaces the fragment replicas of nodes that stay unreachable. A region's monitor watches only the nodes of its own
- * region, so a region that is merely cut off keeps its replicas.
+ * Replaces the fragment replicas of nodes that stay unreachable. A region's monitor watches the nodes of its own region,
+ * and those of another only when the {@link LostRegionDetector} reports it.
  */
 public final class ReplicaReplacer {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReplacer.class);
@@ -30,9 +28,9 @@ public final class ReplicaReplacer {
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final NodeProbe probe;
-    private final List<String> regionNodes;
+    private final LostRegionDetector lostRegions;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
-    private final Map<String, Long> unreachableSinceByNode = new TreeMap<>();
+    private final AbsenceTimer nodeTimer = new AbsenceTimer(LOST_TIMEOUT_NANOS);
     private List<FragmentStatus> previousStatuses = List.of();
 
     /** {@code statusFetcher} returns the fragments of a node. */
@@ -43,12 +41,12 @@ public final class ReplicaReplacer {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.probe = new NodeProbe(endpoint);
-        this.regionNodes = endpoint.config().listNodeNames(endpoint.region());
+        this.lostRegions = new LostRegionDetector(endpoint, probe);
         this.statusFetcher = statusFetcher;
     }
 
     public void start() {
-        if (probe.isMonitorCandidate() && regionNodes.size() > 1) {
+        if (probe.isMonitorCandidate() && endpoint.config().nodes().size() > 1) {
             scheduleRound();
         }
     }
@@ -58,10 +56,7 @@ public final class ReplicaReplacer {
                 .schedule(
                         PERIOD_NANOS,
                         () -> Futures.addCallbacks(runRound(), changed -> scheduleRound(), error -> {
-                            LOG.warn(
-                                    "cannot replace the replicas of {}: {}",
-                                    unreachableSinceByNode.keySet(),
-                                    error.getMessage());
+                            LOG.warn("cannot replace fragment replicas: {}", error.getMessage());
                             scheduleRound();
                         }));
     }
@@ -69,25 +64,37 @@ public final class ReplicaReplacer {
     private CompletableFuture<Boolean> runRound() {
         return probe.isRegionMonitor().thenCompose(monitoring -> {
             if (!monitoring) {
-                unreachableSinceByNode.clear();
+                nodeTimer.resetAll();
+                lostRegions.resetTimers();
                 return CompletableFuture.completedFuture(false);
             }
-            return probe.findUnreachableNodes(regionNodes).thenCompose(this::planChanges);
+            return lostRegions.findLostRegions().thenCompose(this::probeNodes).thenCompose(this::planChanges);
         });
     }
 
-    private CompletableFuture<Boolean> planChanges(Set<String> unreachableNodes) {
-        long nowNanos = endpoint.monotonicNanos();
-        unreachableSinceByNode.keySet().retainAll(unreachableNodes);
-        Set<String> lostNodes = new TreeSet<>();
-        for (String node : unreachableNodes) {
-            if (nowNanos - unreachableSinceByNode.computeIfAbsent(node, absent -> nowNanos) >= LOST_TIMEOUT_NANOS) {
-                lostNodes.add(node);
-            }
+    /** The replicas of a lost region may go to any node, so all nodes are probed while there is one. */
+    private CompletableFuture<ReplacementPlanner.ProbeResult> probeNodes(Set<String> otherRegions) {
+        Set<String> watchedNodes = new TreeSet<>(endpoint.config().listNodeNames(endpoint.region()));
+        otherRegions.forEach(region -> watchedNodes.addAll(endpoint.config().listNodeNames(region)));
+        Set<String> probedNodes = new TreeSet<>(watchedNodes);
+        ReplacementPlanner.listReplacements(catalog.getSnapshot(), watchedNodes)
+                .forEach(entry -> probedNodes.add(entry.newNode()));
+        if (!otherRegions.isEmpty()) {
+            endpoint.config().nodes().forEach(node -> probedNodes.add(node.name()));
         }
+        return probe.findUnreachableNodes(List.copyOf(probedNodes))
+                .thenApply(unreachableNodes -> new ReplacementPlanner.ProbeResult(
+                        watchedNodes,
+                        probedNodes.stream()
+                                .filter(node -> !unreachableNodes.contains(node))
+                                .toList(),
+                        nodeTimer.findExpired(unreachableNodes, endpoint.monotonicNanos())));
+    }
+
+    private CompletableFuture<Boolean> planChanges(ReplacementPlanner.ProbeResult nodes) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
-        ReplacementPlanner planner = new ReplacementPlanner(snapshot, regionNodes, unreachableNodes, lostNodes);
-        List<ReplacementEntry> replacements = planner.listReplacements();
+        ReplacementPlanner planner = new ReplacementPlanner(endpoint.config(), snapshot, nodes);
+        List<ReplacementEntry> replacements = ReplacementPlanner.listReplacements(snapshot, nodes.watched());
         return fetchStatuses(replacements.stream()
                         .flatMap(entry -> planner.listReplicas(entry).stream())
                         .distinct()
@@ -95,16 +102,15 @@ public final class ReplicaReplacer {
                 .thenCompose(statuses -> {
                     replacements.forEach(entry -> planner.advanceReplacement(entry, statuses, previousStatuses));
                     previousStatuses = statuses;
-                    if (!lostNodes.isEmpty()) {
-                        planner.startReplacements(new NodeLoads(endpoint.config(), snapshot));
-                    }
+                    planner.startReplacements();
+                    planner.startReturns(endpoint.region());
                     Transaction transaction = planner.createTransaction();
                     if (transaction == null) {
                         return CompletableFuture.completedFuture(false);
                     }
                     LOG.info(
-                            "changing fragment replicas because {} are unreachable: {}",
-                            unreachableNodes,
+                            "changing fragment replicas with the lost nodes {}: {}",
+                            nodes.lost(),
                             transaction.expectedVersions().keySet());
                     return catalog.submit(transaction);
                 });

@@ -88,6 +88,14 @@ class ReplicaReplacerTest {
         assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR);
     }
 
+    @Test
+    void regionWithoutACatalogMajorityReplacesNoOtherRegion() {
+        ring.world.getProcess(LOST_NODE).powerOff();
+        ring.world.getProcess(NEW_NODE).powerOff();
+        ring.world.runFor(1800 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR);
+    }
+
     private List<String> listReplicas() {
         return catalog.getSnapshot().get(QueryEntry.KIND, "q").listOutputNodes();
     }

@@ -1,0 +1,129 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.Scenarios.getNode;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.cluster.metadata.DisplacementEntry;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+
+class RegionLifecycleTest {
+    private static final QuerySpec QUERY = QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r1,r3'");
+    private static final long REPLACEMENT_TIMEOUT_NANOS = 18 * 60 * SECOND;
+
+    @Test
+    void replicasOfADestroyedRegionAreReplacedInAnother() {
+        Simulation simulation = startSimulation(1);
+        eraseRegion(simulation, "r3");
+        simulation.runFor(REPLACEMENT_TIMEOUT_NANOS);
+        assertReplicaRegions(simulation, "r1", "r2");
+        Scenarios.assertStableAndCurrent(simulation);
+        // Only the replacement has the record from here on.
+        getNode(
+                        simulation,
+                        simulation.getCluster().listReplicas(QUERY.name(), -1).getFirst())
+                .eraseDisk();
+        simulation.verify();
+    }
+
+    @Test
+    void cutOffRegionIsServedByEvictedReplicasAndGetsNewOnesAfterHealing() {
+        Simulation simulation = startSimulation(2);
+        simulation.getNetwork().isolate("r3");
+        simulation.runFor(14 * 60 * SECOND);
+        assertReplicaRegions(simulation, "r1", "r3");
+        simulation.runFor(REPLACEMENT_TIMEOUT_NANOS - 14 * 60 * SECOND);
+        assertReplicaRegions(simulation, "r1", "r2");
+        assertThat(simulation
+                        .getSubscriber(QUERY, "r3")
+                        .countEvents(QueryEvent.Tentative.class, simulation.getEventTime() - 3 * SECOND))
+                .isPositive();
+        simulation.healAll();
+        simulation.runFor(120 * SECOND);
+        assertReplicaRegions(simulation, "r1", "r3");
+        assertThat(simulation.getCluster().getCatalog().list(DisplacementEntry.KIND))
+                .isEmpty();
+        simulation.verify();
+    }
+
+    @Test
+    void regionIsAddedByARollingRestartWhileDataFlows() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(3, 3);
+        RecordReader reader = script.createQuery("before_growth", "replicas = 2", "SELECT stream_id FROM readings");
+        int secondCount = 100;
+        for (int stream = 1; stream <= 3; stream++) {
+            scheduleSeconds(script, stream, 0, secondCount);
+        }
+        List<String> oldNodes = script.listNodeNames();
+        script.cluster.setConfig(new Topology(4, 2, 1).createConfig());
+        for (String name : oldNodes) {
+            long frontier = reader.getFrontier();
+            script.world.getProcess(name).restart();
+            script.world.runFor(8 * SECOND);
+            assertThat(reader.getFrontier()).isGreaterThan(frontier);
+        }
+        script.cluster.getConfig().listNodeNames("r4").forEach(script.cluster::startNode);
+        script.world.runFor(10 * SECOND);
+        script.createStream(ScriptedCluster.READINGS, 4);
+        long start = script.cluster
+                .getCatalog()
+                .get(TableEntry.KIND, ScriptedCluster.READINGS)
+                .streams()
+                .getLast()
+                .start();
+        int firstSecond = (int) (start / SECOND) + 1;
+        script.commitSegment(4, 0, firstSecond);
+        scheduleSeconds(script, 4, firstSecond, secondCount);
+        RecordReader laterReader = script.createQuery(
+                "after_growth", "regions = 'r4,r1', start = 'earliest'", "SELECT stream_id FROM readings");
+        script.world.runFor(40 * SECOND);
+        script.waitUntilStable(reader, secondCount);
+        script.waitUntilStable(laterReader, secondCount);
+        assertThat(firstSecond).isLessThan(70);
+        assertThat(reader.getStableRows())
+                .hasSize(4 * secondCount - firstSecond)
+                .doesNotHaveDuplicates()
+                .isEqualTo(laterReader.getStableRows());
+    }
+
+    private static void scheduleSeconds(ScriptedCluster script, int stream, long fromSecond, long toSecond) {
+        LongStream.range(fromSecond, toSecond)
+                .forEach(second ->
+                        script.world.schedule((second - fromSecond) * SECOND, () -> script.sendSecond(stream, second)));
+    }
+
+    /** The retention of 10 s keeps a new replica from recomputing the record. */
+    private static Simulation startSimulation(long seed) {
+        Simulation simulation =
+                new Simulation(new SimulatedWorld(seed), new Topology(3, 2, 1), List.of(QUERY), 3, 10 * SECOND);
+        simulation.runFor(60 * SECOND);
+        return simulation;
+    }
+
+    private static void eraseRegion(Simulation simulation, String region) {
+        simulation
+                .getCluster()
+                .getConfig()
+                .listNodeNames(region)
+                .forEach(name -> getNode(simulation, name).eraseDisk());
+    }
+
+    private static void assertReplicaRegions(Simulation simulation, String... expectedRegions) {
+        SimulatedCluster cluster = simulation.getCluster();
+        for (QueryEntry.StageAssignment stage :
+                cluster.getCatalog().get(QueryEntry.KIND, QUERY.name()).stages()) {
+            assertThat(stage.replicasByPartition().getFirst())
+                    .map(node -> cluster.getConfig().getNode(node).region())
+                    .containsExactly(expectedRegions);
+        }
+    }
+}

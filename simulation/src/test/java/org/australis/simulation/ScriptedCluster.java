@@ -1,0 +1,130 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.BEGINNING;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.australis.client.RowBuffer;
+import org.australis.client.source.SourceSender;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.config.ClusterConfig;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.Futures;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedWorld;
+
+/**
+ * A simulated cluster whose input the test sends row by row. Stream n is in region rn and has its own source process.
+ * Event times are whole seconds from the Unix epoch.
+ */
+final class ScriptedCluster {
+    static final String READINGS = "readings";
+    static final String MARKERS = "markers";
+    static final String TUMBLING_WINDOWS =
+            " FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '10' SECOND)) GROUP BY window_start, window_end";
+    static final String HOPPING_WINDOWS =
+            " FROM TABLE(HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '5' SECOND, INTERVAL '10' SECOND))"
+                    + " GROUP BY window_start, window_end";
+
+    /** One input row. */
+    record Reading(long second, double amount) {}
+
+    private record Source(String table, SourceSender sender) {}
+
+    final SimulatedWorld world;
+    final SimulatedCluster cluster;
+    private final Map<Integer, Source> sources = new TreeMap<>();
+
+    ScriptedCluster(long seed, Topology topology) {
+        world = new SimulatedWorld(seed);
+        cluster = new SimulatedCluster(world, topology.createConfig());
+        for (String table : List.of(READINGS, MARKERS)) {
+            cluster.executeSql(
+                    "CREATE TABLE " + table + " (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, amount DOUBLE)"
+                            + " WITH (time_column = 'ts', stream_column = 'stream_id')");
+        }
+    }
+
+    /** Starts three or more regions of two nodes, with streams 1 to {@code streamCount} of {@link #READINGS}. */
+    static ScriptedCluster startWithStreams(long seed, int streamCount) {
+        ScriptedCluster script = new ScriptedCluster(seed, new Topology(Math.max(3, streamCount), 2, 1));
+        IntStream.rangeClosed(1, streamCount).forEach(stream -> script.createStream(READINGS, stream));
+        return script;
+    }
+
+    void createStream(String table, int stream) {
+        cluster.executeSql("CREATE STREAM '" + stream + "' INTO " + table + " WITH (region = 'r" + stream + "')");
+        Endpoint endpoint = cluster.createClient(Topology.getSourceName(stream), "r" + stream);
+        sources.put(stream, new Source(table, new SourceSender(endpoint, table)));
+    }
+
+    /** Creates a query, and subscribes to it from a process in r1 that has the query's name. */
+    RecordReader createQuery(String name, String options, String select) {
+        cluster.executeSql("CREATE QUERY " + name + " WITH (" + options + ") AS " + select);
+        RecordReader reader = new RecordReader(cluster.createClient(name, "r1"), name, BEGINNING);
+        world.runFor(2 * SECOND);
+        return reader;
+    }
+
+    /** Sends a segment. A {@code fromSecond} of 0 stands for the start of the stream. */
+    CompletableFuture<?> sendSegment(int stream, long fromSecond, long toSecond, Reading... readings) {
+        Source source = Objects.requireNonNull(sources.get(stream));
+        RowBuffer rows = new RowBuffer(
+                cluster.getCatalog().get(TableEntry.KIND, source.table()).definition());
+        for (Reading reading : readings) {
+            rows.appendRow(Instant.ofEpochSecond(reading.second()), stream, reading.amount());
+        }
+        return source.sender()
+                .send(
+                        List.of(String.valueOf(stream)),
+                        fromSecond == 0 ? BEGINNING : fromSecond * SECOND,
+                        toSecond * SECOND,
+                        rows.takeRows());
+    }
+
+    /** Sends a segment, and runs until it is acknowledged. */
+    void commitSegment(int stream, long fromSecond, long toSecond, Reading... readings) {
+        cluster.await(sendSegment(stream, fromSecond, toSecond, readings));
+    }
+
+    /** Sends one second with one row, whose amount is that second. A refusal fails the test. */
+    void sendSecond(int stream, long second) {
+        Futures.addCallbacks(
+                sendSegment(stream, second, second + 1, new Reading(second, (double) second)), _ -> {}, world::fail);
+    }
+
+    void waitUntilStable(RecordReader reader, long second) {
+        world.runUntil(
+                () -> reader.getFrontier() >= second * SECOND
+                        || !reader.getFailure().isEmpty(),
+                30 * SECOND);
+        assertThat(reader.getFailure()).isEmpty();
+    }
+
+    List<ClusterStatus.FragmentStatus> listFragments(String query) {
+        return cluster.await(cluster.getAdmin().getStatus(query))
+                .queries()
+                .getFirst()
+                .fragments();
+    }
+
+    List<String> listNodeNames() {
+        return cluster.getConfig().nodes().stream()
+                .map(ClusterConfig.Node::name)
+                .toList();
+    }
+
+    /** Cuts the power of all nodes at once, and restarts them. */
+    void restartNodes() {
+        listNodeNames().forEach(name -> world.getProcess(name).powerOff());
+        listNodeNames().forEach(name -> world.getProcess(name).restart());
+    }
+}
