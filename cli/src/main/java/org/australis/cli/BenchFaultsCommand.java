@@ -60,6 +60,13 @@ final class BenchFaultsCommand implements Callable<Integer> {
     Duration duration = Duration.ofMinutes(3);
 
     @Option(
+            names = "--retention",
+            paramLabel = "DURATION",
+            converter = Converters.SecondsConverter.class,
+            description = "The retention of the input table, which bounds the disk usage. Default: 2m.")
+    Duration retention = Duration.ofMinutes(2);
+
+    @Option(
             names = "--faults",
             paramLabel = "KIND",
             split = ",",
@@ -84,13 +91,14 @@ final class BenchFaultsCommand implements Callable<Integer> {
                 rate,
                 warmup,
                 duration,
+                retention,
                 kinds.isEmpty() ? List.of(FaultKind.values()) : kinds);
         Path directory = outputDirectory != null
                 ? Files.createDirectories(outputDirectory)
                 : Files.createTempDirectory("australis-faults-");
         PrintWriter progress = spec.commandLine().getErr();
         progress.println("seed " + seed + "; the logs and the evidence go to " + directory);
-        HistoryReport report = new FaultRun(options, directory, progress::println).checkCluster();
+        HistoryReport report = FaultRun.checkCluster(options, directory, progress::println);
         spec.commandLine().getOut().print(report.formatText());
         return report.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

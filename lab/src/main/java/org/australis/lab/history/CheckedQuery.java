@@ -11,7 +11,7 @@ enum CheckedQuery {
     FILTER(Shape.IDS, "", "SELECT item, id FROM watched WHERE amount < 500"),
     REGIONAL(Shape.IDS, "", "SELECT item, id FROM watched WHERE site IN (0, 1)"),
     TOTALS(Shape.SITE_TOTAL, "", """
-            SELECT site, COUNT(*), SUM(id), window_end
+            SELECT site, COUNT(*), SUM(id + stream_id + item + amount), window_end
             FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '1' SECOND))
             GROUP BY window_start, window_end, site"""),
     TUMBLING(Shape.ITEM_TOTAL, ", parallelism = 3", """
@@ -56,7 +56,7 @@ enum CheckedQuery {
         IDS,
         /** An item, a row count, the sum of these rows' ids, and one more value. */
         ITEM_TOTAL,
-        /** The same for a site. */
+        /** The same for a site, with all other integer columns added to the sum. */
         SITE_TOTAL
     }
 
@@ -84,14 +84,14 @@ enum CheckedQuery {
         StringBuilder script = new StringBuilder(
                 "CREATE VIEW watched AS SELECT * FROM events WHERE item < " + Workload.WATCHED_ITEM_COUNT + ";\n");
         for (CheckedQuery query : values()) {
-            script.append("CREATE QUERY " + query.getName() + " WITH (max_delay = '" + MAX_DELAY / SECOND + "s'"
-                    + query.options + ") AS\n" + query.select + ";\n");
+            script.append(query.formatDefinition(query.getName(), ""));
         }
         return script.toString();
     }
 
-    static CheckedQuery parseName(String name) {
-        return valueOf(name.replace(NAME_SUFFIX, "").toUpperCase(Locale.ROOT));
+    /** Each of the {@code extraOptions} is preceded by a comma. */
+    String formatDefinition(String queryName, String extraOptions) {
+        return "CREATE QUERY " + queryName + " WITH (max_delay = '" + MAX_DELAY / SECOND + "s'" + options + extraOptions + ") AS\n" + select + ";\n";
     }
 
     String getName() {

@@ -16,6 +16,9 @@ record Fault(
         List<String> secondRegions,
         long start,
         long end) {
+    /** The {@code end} of a fault that is still in effect. */
+    static final long NOT_ENDED = Long.MAX_VALUE;
+
     Fault withSpan(long newStart, long newEnd) {
         return new Fault(kind, nodes, firstRegions, secondRegions, newStart, newEnd);
     }
@@ -30,6 +33,6 @@ record Fault(
     public String toString() {
         return kind + (nodes.isEmpty() ? "" : " " + nodes)
                 + (firstRegions.isEmpty() ? "" : " " + firstRegions + " | " + secondRegions) + " from "
-                + Workload.formatElapsed(start) + " to " + Workload.formatElapsed(end);
+                + Workload.formatElapsed(start) + (end == NOT_ENDED ? "" : " to " + Workload.formatElapsed(end));
     }
 }

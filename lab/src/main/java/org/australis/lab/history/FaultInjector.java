@@ -26,12 +26,16 @@ final class FaultInjector {
         random = new Random(new SplittableRandom(seed).nextLong());
     }
 
-    /** Waits 4 to 7 s, applies a fault for 1 to 12 s, ends it, and returns when every node listens again. */
-    Fault injectFault() throws IOException, InterruptedException {
-        clock.sleepUntil(clock.readElapsed() + random.nextLong(4 * SECOND, 7 * SECOND));
+    /**
+     * Applies a fault 4 to 7 s after the elapsed time {@code delayStart}, ends it after 1 to 12 s, and returns when every
+     * node listens again.
+     */
+    Fault injectFault(long delayStart, History history, List<History.Replica> placement) throws IOException, InterruptedException {
+        clock.sleepUntil(delayStart + random.nextLong(4 * SECOND, 7 * SECOND));
         Fault fault = drawFault();
         long duration = random.nextLong(SECOND, 12 * SECOND);
         long start = clock.readElapsed();
+        history.beginFault(fault, start, placement);
         boolean hasSplit = !fault.firstRegions().isEmpty();
         if (hasSplit) {
             List<List<String>> groups = new ArrayList<>(List.of(fault.firstRegions(), fault.secondRegions()));
@@ -55,7 +59,7 @@ final class FaultInjector {
         if (hasSplit) {
             cluster.sendWanCommand(new WanCommand.Heal());
         }
-        return fault.withSpan(start, clock.readElapsed());
+        return history.endFault(clock.readElapsed());
     }
 
     /** Kills the nodes that run, starts them, and returns when they listen. */

@@ -1,36 +1,56 @@
 package org.australis.lab.history;
 
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.concurrent.CopyOnWriteArrayList;
 
-/**
- * The record of a run.
- *
- * @param sendTimes for each tick, the elapsed time at which the last site had sent it
- * @param warmupEnd the elapsed time before which no time bound is checked, since the JVMs are cold
- * @param replicas the placement at the start. A replacement stays in its region, and no fault is long enough for one.
- */
-record History(
-        Workload workload,
-        List<Long> sendTimes,
-        long warmupEnd,
-        List<Fault> faults,
-        List<Replica> replicas,
-        List<SubscriberLog> subscribers) {
+/** The input and the faults of a run so far. Thread-safe. */
+final class History {
     /** One replica of a fragment. */
     record Replica(CheckedQuery query, int stage, int partition, String node, String region) {}
 
-    /** Returns the most by which a tick after the warm-up was sent late. */
-    long computeMaxSendDelay() {
-        return IntStream.range((int) (warmupEnd / Workload.TICK_DURATION), sendTimes.size())
-                .mapToLong(tick -> sendTimes.get(tick) - (tick + 1) * Workload.TICK_DURATION)
-                .max()
-                .orElse(0);
+    private final Workload workload;
+    private final long warmupEnd;
+    private final InputLog input = new InputLog();
+    private final List<Fault> faults = new CopyOnWriteArrayList<>();
+    private final List<List<Replica>> placements = new CopyOnWriteArrayList<>();
+
+    /** No time bound is checked before the elapsed time {@code warmupEnd}, since the JVMs are cold. */
+    History(Workload workload, long warmupEnd) {
+        this.workload = workload;
+        this.warmupEnd = warmupEnd;
     }
 
-    /** Returns the elapsed time at which all sites had sent their input up to and including {@code eventTime}. */
-    long getSendTime(long eventTime) {
-        return sendTimes.get(
-                Math.clamp((eventTime - Workload.START_TIME) / Workload.TICK_DURATION, 0, sendTimes.size() - 1));
+    Workload getWorkload() {
+        return workload;
+    }
+
+    long getWarmupEnd() {
+        return warmupEnd;
+    }
+
+    InputLog getInput() {
+        return input;
+    }
+
+    /** Records a fault that is in effect from the elapsed time {@code start}, and the placement before it. */
+    void beginFault(Fault fault, long start, List<Replica> placement) {
+        placements.add(placement);
+        faults.add(fault.withSpan(start, Fault.NOT_ENDED));
+    }
+
+    /** Records the end of the last fault, and returns that fault. */
+    Fault endFault(long end) {
+        Fault fault = faults.getLast().withSpan(faults.getLast().start(), end);
+        faults.set(faults.size() - 1, fault);
+        return fault;
+    }
+
+    /** Returns a snapshot, in which the last fault may still be in effect. */
+    List<Fault> listFaults() {
+        return List.copyOf(faults);
+    }
+
+    List<Replica> getPlacement(int faultIndex) {
+        return placements.get(faultIndex);
     }
 }

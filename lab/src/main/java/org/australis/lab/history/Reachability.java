@@ -1,5 +1,6 @@
 package org.australis.lab.history;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -8,27 +9,39 @@ import java.util.stream.Collectors;
 
 /** Which input of one query can reach a subscriber in one region during a fault. */
 final class Reachability {
-    private final Workload workload;
+    private static final int MAX_CACHE_SIZE = 4096;
+
+    private record CacheKey(long siteMask, int faultIndex) {}
+
+    private final History history;
+    private final CheckedQuery query;
     private final String subscriberRegion;
-    /** The replicas by stage and partition. */
-    private final NavigableMap<Integer, Map<Integer, List<History.Replica>>> stages;
+    private final Map<CacheKey, Boolean> cache = new HashMap<>();
 
     Reachability(History history, CheckedQuery query, String subscriberRegion) {
-        workload = history.workload();
+        this.history = history;
+        this.query = query;
         this.subscriberRegion = subscriberRegion;
-        stages = history.replicas().stream()
-                .filter(replica -> replica.query() == query)
-                .collect(Collectors.groupingBy(
-                        History.Replica::stage, TreeMap::new, Collectors.groupingBy(History.Replica::partition)));
     }
 
     /**
      * Returns whether direct two-way links lead from all these sites through a live replica of each fragment to the
      * subscriber. Any stage may read the table, so each replica on the path needs a link to the sites.
      */
-    boolean isReachable(long siteMask, Fault fault) {
+    boolean isReachable(long siteMask, int faultIndex) {
+        if (cache.size() > MAX_CACHE_SIZE) {
+            cache.clear();
+        }
+        return cache.computeIfAbsent(new CacheKey(siteMask, faultIndex), _ -> hasPath(siteMask, history.listFaults().get(faultIndex), history.getPlacement(faultIndex)));
+    }
+
+    private boolean hasPath(long siteMask, Fault fault, List<History.Replica> placement) {
+        NavigableMap<Integer, Map<Integer, List<History.Replica>>> stages = placement.stream()
+                .filter(replica -> replica.query() == query)
+                .collect(Collectors.groupingBy(
+                        History.Replica::stage, TreeMap::new, Collectors.groupingBy(History.Replica::partition)));
         List<String> sourceRegions =
-                workload.listSites(siteMask).stream().map(Workload::getRegion).toList();
+                history.getWorkload().listSites(siteMask).stream().map(Workload::getRegion).toList();
         if (fault.kind() == FaultKind.KILL_ALL || (isRegionFailure(fault) && hasNodeIn(fault, sourceRegions))) {
             return false;
         }

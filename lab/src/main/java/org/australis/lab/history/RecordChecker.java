@@ -1,14 +1,13 @@
 package org.australis.lab.history;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.australis.core.time.Timestamps;
 import org.australis.lab.history.Violation.Promise;
 
 /** Checks the promises that depend on no clock, by replaying one subscriber's events. */
@@ -16,45 +15,48 @@ final class RecordChecker {
     private final Workload workload;
     private final QueryOracle oracle;
     private final SubscriberLog subscriber;
-    private final List<Violation> violations = new ArrayList<>();
+    private final Consumer<Violation> violationListener;
     /** The end of each valid tentative span, by its start. */
     private final NavigableMap<Long, Long> tentativeSpans = new TreeMap<>();
     /** The spans that have been undone and not yet replaced. */
     private final NavigableMap<Long, Long> undoneSpans = new TreeMap<>();
 
-    private long stableFrontier = Timestamps.BEGINNING;
+    private long stableFrontier;
+    private long lastStableArrival;
 
-    RecordChecker(Workload workload, QueryOracle oracle, SubscriberLog subscriber) {
+    RecordChecker(Workload workload, QueryOracle oracle, SubscriberLog subscriber, Consumer<Violation> violationListener) {
         this.workload = workload;
         this.oracle = oracle;
         this.subscriber = subscriber;
+        this.violationListener = violationListener;
+        stableFrontier = subscriber.getStart();
     }
 
-    List<Violation> findViolations() {
-        for (Observation event : subscriber.listObservations()) {
-            if (event.hasSpan() && event.from() >= event.to()) {
-                addViolation(Promise.UNDO_PROTOCOL, event, "the span is empty");
-                continue;
-            }
-            switch (event.type()) {
-                case STABLE -> checkStable(event);
-                case TENTATIVE -> checkTentative(event);
-                case UNDO -> checkUndo(event);
-                case STATUS -> checkStatus(event);
-                case RECONNECTION -> {
-                    tentativeSpans.clear();
-                    undoneSpans.clear();
-                }
-                case FAILURE -> addViolation(Promise.STABLE_OUTPUT, event, "the subscription failed");
-            }
+    void checkEvent(Observation event) {
+        if (event.hasSpan() && event.from() >= event.to()) {
+            addViolation(Promise.UNDO_PROTOCOL, event, "the span is empty");
+            return;
         }
-        if (stableFrontier != Timestamps.END) {
-            violations.add(new Violation(
+        switch (event.type()) {
+            case STABLE -> checkStable(event);
+            case TENTATIVE -> checkTentative(event);
+            case UNDO -> checkUndo(event);
+            case STATUS -> checkStatus(event);
+            case RECONNECTION -> {
+                tentativeSpans.clear();
+                undoneSpans.clear();
+            }
+            case FAILURE -> addViolation(Promise.STABLE_OUTPUT, event, "the subscription failed");
+        }
+    }
+
+    void checkEnd() {
+        if (stableFrontier < subscriber.getRequiredFrontier()) {
+            violationListener.accept(new Violation(
                     Promise.STABLE_OUTPUT,
-                    subscriber.getName(),
+                    subscriber.getName(), lastStableArrival, lastStableArrival,
                     "the stable output stops at " + Workload.formatTime(stableFrontier)));
         }
-        return violations;
     }
 
     private void checkStable(Observation event) {
@@ -62,6 +64,7 @@ final class RecordChecker {
             addViolation(Promise.STABLE_OUTPUT, event, "the stable frontier is " + Workload.formatTime(stableFrontier));
         }
         stableFrontier = event.to();
+        lastStableArrival = event.elapsed();
         checkReplacement(event);
         List<ResultRow> expected = oracle.listExpectedRows(event.from(), event.to()).stream()
                 .map(ExpectedRow::row)
@@ -186,6 +189,6 @@ final class RecordChecker {
     }
 
     private void addViolation(Promise promise, Observation event, String cause) {
-        violations.add(new Violation(promise, subscriber.getName(), event + ": " + cause));
+        violationListener.accept(new Violation(promise, subscriber.getName(), event.elapsed(), event.elapsed(), event + ": " + cause));
     }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /** The queries of {@link CheckedQuery} in plain code. Each takes rows in time order and returns rows in any order. */
 final class ReferenceQueries {
     private static final long JOIN_INTERVAL = 300 * MILLISECOND;
-    private static final long SESSION_GAP = 150 * MILLISECOND;
+    static final long SESSION_GAP = 150 * MILLISECOND;
     private static final int TOP_ROW_COUNT = 5;
 
     private ReferenceQueries() {}
@@ -31,8 +31,19 @@ final class ReferenceQueries {
         input.stream()
                 .collect(Collectors.groupingBy(InputRow::site))
                 .forEach((site, rows) -> groupByWindow(rows, SECOND, SECOND)
-                        .forEach((end, window) -> result.add(aggregateRows(end - 1, site, window, end))));
+                        .forEach((end, window) -> result.add(ExpectedRow.create(end - 1, window, site, window.size(), sumColumns(window), end))));
         return result;
+    }
+
+    /** Combines the totals of two disjoint parts of one site's window. */
+    static ExpectedRow mergeTotals(ExpectedRow first, ExpectedRow second) {
+        ResultRow row = first.row();
+        List<Long> values = List.of(row.getValue(0), row.getValue(1) + second.row().getValue(1), row.getValue(2) + second.row().getValue(2), row.getValue(3));
+        return new ExpectedRow(new ResultRow(row.time(), values), first.siteMask(), Math.min(first.firstInputTime(), second.firstInputTime()));
+    }
+
+    private static long sumColumns(List<InputRow> rows) {
+        return rows.stream().mapToLong(row -> row.id() + row.stream() + row.item() + row.amount()).sum();
     }
 
     static List<ExpectedRow> evaluateWindows(List<InputRow> input, long slide, long size) {
@@ -150,7 +161,7 @@ final class ReferenceQueries {
         return selectSuccessors(rows, row).stream().anyMatch(other -> other.amount() >= 900);
     }
 
-    private static boolean isWatched(InputRow row) {
+    static boolean isWatched(InputRow row) {
         return row.item() < Workload.WATCHED_ITEM_COUNT;
     }
 

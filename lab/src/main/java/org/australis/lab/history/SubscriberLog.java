@@ -1,24 +1,33 @@
 package org.australis.lab.history;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
-/** What one subscriber has received. Thread-safe. */
+/** The progress of one subscriber, and its events that have not been checked yet. Thread-safe. */
 final class SubscriberLog {
     private final CheckedQuery query;
     private final String clientName;
     private final @Nullable String region;
-    private final List<Observation> observations = new ArrayList<>();
-    private long stableFrontier = Timestamps.BEGINNING;
+    private final long start;
+    private final Queue<Observation> observations = new ArrayDeque<>();
+    private long stableFrontier;
+    private long requiredFrontier = Timestamps.END;
     private boolean failed;
 
-    /** {@code region} is null for a subscriber that moves or starts late, to which no time bound applies. */
+    /** {@code region} is null for a subscriber that moves, pauses or starts late, to which no time bound applies. */
     SubscriberLog(CheckedQuery query, String clientName, @Nullable String region) {
+        this(query, clientName, region, Timestamps.BEGINNING);
+    }
+
+    /** The first stable span must begin at the event time {@code start}. */
+    SubscriberLog(CheckedQuery query, String clientName, @Nullable String region, long start) {
         this.query = query;
         this.clientName = clientName;
         this.region = region;
+        this.start = start;
+        stableFrontier = start;
     }
 
     CheckedQuery getQuery() {
@@ -34,6 +43,10 @@ final class SubscriberLog {
         return region;
     }
 
+    long getStart() {
+        return start;
+    }
+
     synchronized void addObservation(Observation observation) {
         observations.add(observation);
         if (observation.type() == Observation.Type.STABLE) {
@@ -42,15 +55,28 @@ final class SubscriberLog {
         failed |= observation.type() == Observation.Type.FAILURE;
     }
 
-    synchronized List<Observation> listObservations() {
-        return List.copyOf(observations);
+    synchronized @Nullable Observation peekObservation() {
+        return observations.peek();
+    }
+
+    synchronized void removeObservation() {
+        observations.remove();
     }
 
     synchronized long getStableFrontier() {
         return stableFrontier;
     }
 
+    /** Returns the event time that the stable output must reach. It is the end of time unless the query is dropped. */
+    synchronized long getRequiredFrontier() {
+        return requiredFrontier;
+    }
+
+    synchronized void setRequiredFrontier(long eventTime) {
+        requiredFrontier = eventTime;
+    }
+
     synchronized boolean hasEnded() {
-        return failed || stableFrontier == Timestamps.END;
+        return failed || stableFrontier >= requiredFrontier;
     }
 }

@@ -3,9 +3,8 @@ package org.australis.lab.history;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.history.Violation.Promise;
@@ -21,122 +20,98 @@ final class TimingChecker {
     /** An event is due every second. The rest allows for the scheduling of the recording process. */
     private static final long MAX_EVENT_GAP = 3 * SECOND / 2;
 
-    /** The violations, and how much was checked. */
-    record Result(List<Violation> violations, long requiredRowCount, long maxLatency, long maxCorrectionTime) {}
+    /** How much was checked, and the worst durations. */
+    record Result(long requiredRowCount, long maxLatency, long maxCorrectionTime) {}
+
+    private record StateChange(long elapsed, String state, String cause) {}
 
     private final History history;
-    private final QueryOracle oracle;
     private final SubscriberLog subscriber;
-    private final List<Observation> events;
     private final Reachability reachability;
-    private final List<Violation> violations = new ArrayList<>();
-    private final Map<Fault, Map<Long, Boolean>> reachableSiteMasks = new HashMap<>();
-    private long requiredRowCount;
-    private long maxLatency;
-    private long maxCorrectionTime;
+    private final FreshnessChecker freshnessChecker;
+    private final Consumer<Violation> violationListener;
+    private final List<StateChange> stateChanges = new ArrayList<>(List.of(new StateChange(Long.MIN_VALUE, "stable", "the start")));
+    /** For each corrected fault, the time from its end until the stable output covered it. */
+    private final List<Long> correctionTimes = new ArrayList<>();
 
-    TimingChecker(History history, QueryOracle oracle, SubscriberLog subscriber, String region) {
+    private long lastEventTime;
+    private int checkedFaultCount;
+
+    TimingChecker(History history, QueryOracle oracle, SubscriberLog subscriber, String region, Consumer<Violation> violationListener) {
         this.history = history;
-        this.oracle = oracle;
         this.subscriber = subscriber;
-        events = subscriber.listObservations();
+        this.violationListener = violationListener;
         reachability = new Reachability(history, subscriber.getQuery(), region);
+        freshnessChecker = new FreshnessChecker(history, oracle, subscriber.getName(), reachability, violationListener);
+        lastEventTime = history.getWarmupEnd();
     }
 
-    Result checkBounds() {
-        checkFreshness();
-        checkEventGaps();
-        long firstFaultStart = history.faults().isEmpty()
-                ? history.sendTimes().getLast()
-                : history.faults().getFirst().start();
-        requireState(Promise.ISOLATION, history.warmupEnd(), firstFaultStart, "stable"::equals, "no fault had begun");
-        for (Fault fault : history.faults()) {
-            checkCorrection(fault);
-            checkState(fault);
+    void checkEvent(Observation event) {
+        freshnessChecker.recordArrivals(event);
+        if (event.elapsed() - lastEventTime > MAX_EVENT_GAP) {
+            addViolation(Promise.STATUS, lastEventTime, event.elapsed(), "no event from " + Workload.formatElapsed(lastEventTime) + " until " + event);
         }
-        return new Result(violations, requiredRowCount, maxLatency, maxCorrectionTime);
-    }
-
-    /** Reports late rows, as one violation per second of event time. */
-    private void checkFreshness() {
-        Map<ResultRow, Long> arrivalTimes = new HashMap<>();
-        events.forEach(event -> event.rows().forEach(row -> arrivalTimes.putIfAbsent(row, event.elapsed())));
-        long lastReportedSecond = 0;
-        for (ExpectedRow expected :
-                oracle.listExpectedRows(Workload.START_TIME + history.warmupEnd(), Timestamps.END)) {
-            long sendTime = history.getSendTime(expected.row().time());
-            Long arrivalTime = arrivalTimes.get(expected.row());
-            if (!isRequired(expected, sendTime + CheckedQuery.MAX_DELAY)) {
-                continue;
-            }
-            requiredRowCount++;
-            maxLatency = Math.max(maxLatency, arrivalTime == null ? 0 : arrivalTime - sendTime);
-            long second = expected.row().time() / SECOND;
-            if ((arrivalTime == null || arrivalTime - sendTime > CheckedQuery.MAX_DELAY)
-                    && second != lastReportedSecond) {
-                lastReportedSecond = second;
-                addViolation(
-                        Promise.FRESHNESS,
-                        expected.row() + " of sites " + history.workload().listSites(expected.siteMask())
-                                + (arrivalTime == null
-                                        ? " never arrived"
-                                        : " arrived after " + Workload.formatElapsed(arrivalTime - sendTime)));
+        lastEventTime = Math.max(lastEventTime, event.elapsed());
+        String state = stateChanges.getLast().state();
+        if (event.type() == Observation.Type.STATUS && !event.state().equals(state)) {
+            stateChanges.add(new StateChange(event.elapsed(), event.state(), event.toString()));
+        } else if (event.type() == Observation.Type.TENTATIVE && state.equals("stable")) {
+            stateChanges.add(new StateChange(event.elapsed(), "tentative", event.toString()));
+        } else if (event.type() == Observation.Type.STABLE) {
+            List<Fault> faults = history.listFaults();
+            for (Fault fault : faults.subList(correctionTimes.size(), faults.size())) {
+                if (fault.end() != Fault.NOT_ENDED && event.to() >= Workload.START_TIME + fault.end()) {
+                    correctionTimes.add(event.elapsed() - fault.end());
+                }
             }
         }
     }
 
-    /** Returns whether the row's input was reachable from when it was first sent until the row's deadline. */
-    private boolean isRequired(ExpectedRow expected, long deadline) {
-        long firstElapsed = expected.firstInputTime() - Workload.START_TIME;
-        int httpSite = history.workload().getHttpSite();
-        for (Fault fault : history.faults()) {
-            if (fault.start() > deadline) {
-                break;
+    /** All events and faults before the elapsed time {@code horizon} must have been recorded. */
+    void checkUntil(long horizon) {
+        freshnessChecker.checkUntil(horizon);
+        List<Fault> faults = history.listFaults();
+        for (; checkedFaultCount < faults.size(); checkedFaultCount++) {
+            Fault fault = faults.get(checkedFaultCount);
+            long bound = fault.kind() == FaultKind.SPLIT ? MAX_SPLIT_CORRECTION_TIME : MAX_CORRECTION_TIME;
+            boolean isCorrected = checkedFaultCount < correctionTimes.size();
+            if (horizon - (isCorrected ? 0 : bound) <= fault.end()) {
+                return;
             }
-            if ((expected.siteMask() & (1L << httpSite)) != 0
-                    && Reachability.hasNodeIn(fault, List.of(Workload.getRegion(httpSite)))
-                    && firstElapsed < fault.end() + HTTP_TIMEOUT) {
-                return false;
+            if (checkedFaultCount == 0) {
+                checkStateBeforeFaults(fault.start());
             }
-            if (firstElapsed < fault.end()
-                    && !reachableSiteMasks
-                            .computeIfAbsent(fault, _ -> new HashMap<>())
-                            .computeIfAbsent(expected.siteMask(), mask -> reachability.isReachable(mask, fault))) {
-                return false;
+            checkState(fault, checkedFaultCount);
+            if (!isCorrected || correctionTimes.get(checkedFaultCount) > bound) {
+                addViolation(Promise.CORRECTION, fault.end(), fault.end() + bound, "not stable within " + Workload.formatElapsed(bound) + " after " + fault);
             }
-        }
-        return true;
-    }
-
-    private void checkEventGaps() {
-        for (int index = 1; index < events.size(); index++) {
-            long previousTime =
-                    Math.max(history.warmupEnd(), events.get(index - 1).elapsed());
-            if (events.get(index).elapsed() - previousTime > MAX_EVENT_GAP) {
-                addViolation(
-                        Promise.STATUS,
-                        "no event from " + Workload.formatElapsed(previousTime) + " until " + events.get(index));
+            while (stateChanges.size() > 1 && stateChanges.get(1).elapsed() < fault.end()) {
+                stateChanges.removeFirst();
             }
         }
     }
 
-    private void checkCorrection(Fault fault) {
-        long correctionTime = events.stream()
-                .filter(event ->
-                        event.type() == Observation.Type.STABLE && event.to() >= Workload.START_TIME + fault.end())
-                .mapToLong(event -> event.elapsed() - fault.end())
-                .findFirst()
-                .orElse(Long.MAX_VALUE);
-        maxCorrectionTime = Math.max(maxCorrectionTime, correctionTime);
-        long bound = fault.kind() == FaultKind.SPLIT ? MAX_SPLIT_CORRECTION_TIME : MAX_CORRECTION_TIME;
-        if (correctionTime > bound) {
-            addViolation(Promise.CORRECTION, "not stable within " + Workload.formatElapsed(bound) + " after " + fault);
+    void finishChecks() {
+        checkUntil(Long.MAX_VALUE);
+        if (checkedFaultCount == 0) {
+            checkStateBeforeFaults(history.getInput().getSendTime(Timestamps.END));
         }
     }
 
-    private void checkState(Fault fault) {
+    Result getResult() {
+        long maxCorrectionTime = correctionTimes.size() < checkedFaultCount
+                ? Long.MAX_VALUE
+                : correctionTimes.stream().reduce(0L, Math::max);
+        return new Result(freshnessChecker.getRequiredRowCount(), freshnessChecker.getMaxLatency(), maxCorrectionTime);
+    }
+
+    private void checkStateBeforeFaults(long end) {
+        requireState(Promise.ISOLATION, history.getWarmupEnd(), end, "stable"::equals, "no fault had begun");
+    }
+
+    private void checkState(Fault fault, int faultIndex) {
         long siteMask = subscriber.getQuery().getSiteMask();
-        List<Integer> sites = history.workload().listSites(siteMask);
+        List<Integer> sites = history.getWorkload().listSites(siteMask);
         List<String> regions = sites.stream().map(Workload::getRegion).toList();
         long cutOffCount = sites.stream()
                 .filter(site -> reachability.isCutOff(site, fault))
@@ -157,7 +132,7 @@ final class TimingChecker {
                 && (fault.kind() != FaultKind.PARTIAL_SPLIT
                         || regions.stream().noneMatch(fault.secondRegions()::contains))
                 && !Reachability.hasNodeIn(fault, regions)
-                && reachability.isReachable(siteMask, fault)) {
+                && reachability.isReachable(siteMask, faultIndex)) {
             requireState(
                     Promise.ISOLATION,
                     fault.start() + MAX_ISOLATION_TIME,
@@ -169,27 +144,20 @@ final class TimingChecker {
 
     /** Requires an allowed state throughout the elapsed times {@code [from, to)}. A tentative event implies its state. */
     private void requireState(Promise promise, long from, long to, Predicate<String> isAllowed, String reason) {
-        String state = "stable";
-        for (Observation event : events) {
-            if (from >= to) {
+        for (int index = 0; index < stateChanges.size() && from < to; index++) {
+            StateChange change = stateChanges.get(index);
+            long end = index + 1 < stateChanges.size() ? stateChanges.get(index + 1).elapsed() : Long.MAX_VALUE;
+            if (change.elapsed() < to && end > from && !isAllowed.test(change.state())) {
+                long violationTime = Math.max(from, change.elapsed());
+                addViolation(promise, violationTime - CheckedQuery.MAX_DELAY, violationTime,
+                        "the state was " + change.state() + " since " + change.cause()
+                        + (end == Long.MAX_VALUE ? "" : ", until " + Workload.formatElapsed(end)) + ", although " + reason);
                 return;
-            }
-            if (event.elapsed() > from && !isAllowed.test(state)) {
-                addViolation(promise, "the state was " + state + " before " + event + ", although " + reason);
-                return;
-            }
-            if (event.elapsed() >= to) {
-                return;
-            }
-            if (event.type() == Observation.Type.STATUS) {
-                state = event.state();
-            } else if (event.type() == Observation.Type.TENTATIVE && state.equals("stable")) {
-                state = "tentative";
             }
         }
     }
 
-    private void addViolation(Promise promise, String evidence) {
-        violations.add(new Violation(promise, subscriber.getName(), evidence));
+    private void addViolation(Promise promise, long from, long to, String evidence) {
+        violationListener.accept(new Violation(promise, subscriber.getName(), from, to, evidence));
     }
 }

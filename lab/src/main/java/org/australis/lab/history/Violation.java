@@ -1,7 +1,10 @@
 package org.australis.lab.history;
 
-/** A broken promise, with its evidence. {@code subject} is a subscriber, a site or a node. */
-record Violation(Promise promise, String subject, String evidence) {
+/**
+ * A broken promise, with its evidence. {@code subject} is a subscriber, a site, a node or a statement. Its cause lies
+ * between the elapsed times {@code from} and {@code to}, or shortly before.
+ */
+record Violation(Promise promise, String subject, long from, long to, String evidence) {
     enum Promise {
         /** Stable spans are contiguous, reach the end, and hold exactly the expected rows in order. */
         STABLE_OUTPUT,
@@ -13,6 +16,8 @@ record Violation(Promise promise, String subject, String evidence) {
         MISSING_INPUT,
         /** Every segment is acknowledged, and none is refused. */
         ACKNOWLEDGEMENT,
+        /** A statement succeeds under load while no fault is in effect. */
+        ADMINISTRATION,
         /** No node exits by itself. */
         NODE_SURVIVAL,
         /** A row over reachable input arrives within {@code max_delay}. */
@@ -23,10 +28,5 @@ record Violation(Promise promise, String subject, String evidence) {
         CORRECTION,
         /** The state reports unreachable input within {@code max_delay}, and an event arrives every second. */
         STATUS
-    }
-
-    @Override
-    public String toString() {
-        return promise + "\t" + subject + "\t" + evidence;
     }
 }

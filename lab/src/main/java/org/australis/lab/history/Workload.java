@@ -1,8 +1,8 @@
 package org.australis.lab.history;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -22,6 +22,11 @@ record Workload(long seed, int rate, int regionCount) {
     static final long TICK_DURATION = 100 * Timestamps.MILLISECOND;
     /** Most queries read only the items below this one, so that the size of their output is independent of the rate. */
     static final int WATCHED_ITEM_COUNT = 100;
+
+    /** The name of one more site, and of its stream. It is paused for the whole load, so no query may wait for it. */
+    private static final String PAUSED_SITE = "999";
+
+    static final String CLOSE_PAUSED_SITE = "ALTER SITE '" + PAUSED_SITE + "' CLOSE";
 
     private static final int SITES_PER_REGION = 2;
     private static final int ROWS_PER_ITEM_AND_SECOND = 4;
@@ -54,6 +59,10 @@ record Workload(long seed, int rate, int regionCount) {
         return START_TIME + tick * TICK_DURATION;
     }
 
+    static long truncateToSecond(long time) {
+        return time / Timestamps.SECOND * Timestamps.SECOND;
+    }
+
     static String formatTime(long time) {
         return time == Timestamps.BEGINNING || time == Timestamps.END
                 ? Timestamps.format(time)
@@ -64,12 +73,13 @@ record Workload(long seed, int rate, int regionCount) {
         return String.format(Locale.ROOT, "%.3f s", elapsed / 1e9);
     }
 
-    String formatDefinitions() {
+    String formatDefinitions(Duration retention) {
         StringBuilder script = new StringBuilder("""
                 CREATE TABLE events (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, site INT NOT NULL,
                     id BIGINT NOT NULL, item INT NOT NULL, amount INT NOT NULL)
-                  WITH (time_column = 'ts', stream_column = 'stream_id', site_column = 'site');
-                """);
+                  WITH (time_column = 'ts', stream_column = 'stream_id', site_column = 'site', retention = '%ss');
+                CREATE STREAM '%s' INTO events WITH (region = 'r02', site = '%s', paused = true);
+                """.formatted(retention.toSeconds(), PAUSED_SITE, PAUSED_SITE));
         for (int site = 0; site < countSites(); site++) {
             for (int stream : listStreams(site)) {
                 script.append("CREATE STREAM '" + stream + "' INTO events WITH (region = '" + getRegion(site)
@@ -97,18 +107,6 @@ record Workload(long seed, int rate, int regionCount) {
                     random.nextInt(1000));
             rows.addAll(Collections.nCopies(random.nextInt(100) == 0 ? 2 : 1, row));
         }
-        return rows;
-    }
-
-    /** Returns the rows of all sites in the first {@code tickCount} ticks, in time order. */
-    List<InputRow> generateInput(int tickCount) {
-        List<InputRow> rows = new ArrayList<>();
-        for (int tick = 0; tick < tickCount; tick++) {
-            for (int site = 0; site < countSites(); site++) {
-                rows.addAll(generateRows(site, tick));
-            }
-        }
-        rows.sort(Comparator.comparingLong(InputRow::time));
         return rows;
     }
 }

@@ -3,6 +3,11 @@ package org.australis.lab.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import org.junit.jupiter.api.io.TempDir;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -19,12 +24,16 @@ class HistoryReportTest {
     private static final Workload WORKLOAD = new Workload(7, 400, 3);
     private static final int SECOND_COUNT = 40;
     private static final int TICK_COUNT = 10 * SECOND_COUNT;
-    private static final List<InputRow> INPUT = WORKLOAD.generateInput(TICK_COUNT);
+    private static final List<InputRow> INPUT = IntStream.range(0, TICK_COUNT).boxed().flatMap(tick -> generateTick(tick).stream()).sorted(Comparator.comparingLong(InputRow::time)).toList();
     private static final int SPLIT_SECOND = 5;
     private static final int HEAL_SECOND = 15;
     private static final List<Observation.Missing> MISSING =
             List.of(new Observation.Missing("absent", "r02", List.of("2", "3"), ""));
 
+    @TempDir
+    Path outputDirectory;
+
+    private final List<String> progressLines = new ArrayList<>();
     private CheckedQuery query = CheckedQuery.TUMBLING;
     private List<Observation> events = createEvents();
     private Fault fault = new Fault(
@@ -157,11 +166,39 @@ class HistoryReportTest {
         assertViolation(Promise.ISOLATION, "no fault had begun");
     }
 
+    @Test
+    void violationIsPrintedWithItsFaultBeforeTheRunEnds() {
+        editRows(Observation.Type.TENTATIVE, List::clear);
+        findViolations();
+        assertThat(progressLines.subList(0, progressLines.indexOf("end of input")))
+                .anyMatch(line -> line.contains("FRESHNESS | tumbling_query@r01") && line.contains("SPLIT [r02]"));
+    }
+
+    @Test
+    void rowThatNeverArrivesIsLate() {
+        editRows(Observation.Type.STABLE, List::removeFirst);
+        assertViolation(Promise.FRESHNESS, "did not arrive");
+    }
+
+    @Test
+    void sessionLongerThanTheLookbackIsExpectedWhole() {
+        InputLog input = new InputLog();
+        for (int tick = 0; tick < 100; tick++) {
+            input.addTick(List.of(new InputRow(Workload.getTickStart(tick), 0, 0, 1, 7, 0)), 0);
+        }
+        assertThat(new QueryOracle(CheckedQuery.SESSIONS, input).listExpectedRows(Timestamps.BEGINNING, Timestamps.END))
+                .map(expected -> expected.row().values())
+                .containsExactly(List.of(7L, 100L, 100L, Workload.START_TIME));
+    }
+
+    private static List<InputRow> generateTick(int tick) {
+        return IntStream.range(0, WORKLOAD.countSites()).boxed().flatMap(site -> WORKLOAD.generateRows(site, tick).stream()).toList();
+    }
+
     /** Returns one span per second for a subscriber in r01, which lacks the sites of r02 during the split. */
     private List<Observation> createEvents() {
-        QueryOracle whole = new QueryOracle(query, INPUT);
-        QueryOracle partial = new QueryOracle(
-                query,
+        List<ExpectedRow> whole = query.evaluateInput(INPUT);
+        List<ExpectedRow> partial = query.evaluateInput(
                 INPUT.stream()
                         .filter(row -> row.site() / 2 != 1 || row.time() < Workload.START_TIME + SPLIT_SECOND * SECOND)
                         .toList());
@@ -185,9 +222,9 @@ class HistoryReportTest {
         return result;
     }
 
-    private static Observation createResult(Observation.Type type, int second, long elapsed, QueryOracle oracle) {
+    private static Observation createResult(Observation.Type type, int second, long elapsed, List<ExpectedRow> result) {
         Observation span = createSpan(type, second, elapsed, new ArrayList<>());
-        oracle.listExpectedRows(span.from(), span.to())
+        Ranges.selectSpan(result, expected -> expected.row().time(), span.from(), span.to())
                 .forEach(expected -> span.rows().add(expected.row()));
         return span;
     }
@@ -207,16 +244,42 @@ class HistoryReportTest {
         edit.accept(events.get(findIndex(type)).rows());
     }
 
+    /** Records the history tick by tick and checks it after each, as a run does. */
     private List<Violation> findViolations() {
+        List<Violation> violations = new ArrayList<>();
+        History history = new History(WORKLOAD, 0);
+        HistoryChecker checker = createChecker(history, violations);
         SubscriberLog subscriber = new SubscriberLog(query, "r01", "r01");
+        checker.addSubscriber(subscriber);
         events.forEach(subscriber::addObservation);
-        List<Long> sendTimes = IntStream.rangeClosed(1, TICK_COUNT)
-                .mapToObj(tick -> tick * Workload.TICK_DURATION)
-                .toList();
         List<History.Replica> replicas = List.of(
                 new History.Replica(query, 0, 0, "r01-n01", "r01"), new History.Replica(query, 0, 0, "r02-n01", "r02"));
-        History history = new History(WORKLOAD, sendTimes, 0, List.of(fault), replicas, List.of(subscriber));
-        return new HistoryReport(history, List.of()).listViolations();
+        for (int tick = 0; tick < TICK_COUNT; tick++) {
+            long elapsed = (tick + 1) * Workload.TICK_DURATION;
+            history.getInput().addTick(generateTick(tick), elapsed);
+            if (elapsed == fault.start()) {
+                history.beginFault(fault, elapsed, replicas);
+            } else if (elapsed == fault.end()) {
+                history.endFault(elapsed);
+            }
+            checker.checkNewEvents();
+        }
+        progressLines.add("end of input");
+        assertThat(checker.finishChecks().hasPassed()).isEqualTo(violations.isEmpty());
+        return violations;
+    }
+
+    private HistoryChecker createChecker(History history, List<Violation> violations) {
+        try {
+            ViolationReporter reporter = new ViolationReporter(history, outputDirectory.resolve("violations.tsv"),
+                    violation -> {
+                        violations.add(violation);
+                        return "";
+                    }, progressLines::add);
+            return new HistoryChecker(history, reporter, outputDirectory);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private void assertViolation(Promise promise, String expectedText) {
