@@ -21,12 +21,35 @@ before its author had read the engine's source.
 | Jitter causes no tentative output. A query that reads nothing from a failed part is stable within 5 s. | `ISOLATION` |
 | A correction takes 15 s after a region split, and otherwise 30 s. | `CORRECTION` |
 | `stalled` or `tentative` is reported within `max_delay`. There is an event every second. | `STATUS` |
+| Queries do not wait for a paused stream. | `ISOLATION` and `CORRECTION`, with a site that is always paused |
+| A subscriber that stops reading delays no one and misses nothing. | The time bounds of the others; `STABLE_OUTPUT` |
+| A query can be created and dropped under load. From its `start` it has the rows that it would have over all input. | `ADMINISTRATION`, `STABLE_OUTPUT` |
 | Bad input gets position and cause, and stops no node. Listeners are on loopback and need the token. | Separate requests, below; `NODE_SURVIVAL` |
 
-Not checked here: paused streams, retention, restarts of a source, replacement of a replica after 60 s, power loss, row
+Not checked here: resuming a paused stream, retention of a record, restarts of a source, replacement of a replica after 60 s, power loss, row
 ids, server-sent events, outer joins, `DOUBLE` values, and the freshness of tentative rows that are not in the final result.
 
-## Runs
+## Checking 720 million rows
+
+The first checker regenerated the whole input as objects after the run, and kept every event. For 30 minutes at 400,000
+rows/s in 12 regions that is, by calculation, 35 GB of input rows and about 40 million result rows.
+
+| Option | Verdict |
+|---|---|
+| Spill events to disk, regenerate the input from the seed, check afterwards | Not built. It needs an event format, regenerates 720 million rows after the run, and says nothing for 30 minutes. |
+| Compare digests of stable output | Not built. It names no row, and cannot check tentative rows or latency. |
+| Check during the run, from a summary of the input | Chosen. |
+
+Eleven queries read 400 rows/s at any rate, and the twelfth needs one total per site and second. `InputLog` keeps only
+these, about 2 MB per minute. `QueryOracle` evaluates one second at a time and caches 128 of them. It doubles its
+lookback while a session could have begun earlier; the test compares it with one evaluation over the whole input. The checks
+run 3 s behind the sources, so a fault without an end time is known to cover all checked times.
+
+Changes to the checks: the total now sums every integer column instead of the id alone, and the placement is read before each
+fault instead of once. After a missed correction the run waits 90 s and ends, where it used to inject the next fault after 30 s:
+uncorrected input is neither trimmed nor released by its source.
+
+## Runs on 9 nodes
 
 All have 3 regions of 3 nodes and 10,000 rows/s, at the lowest priority on 8 cores that benchmarks and builds also used.
 Seeds 1 to 5 ran on earlier commits than seeds 6 and 7.

@@ -37,7 +37,11 @@ final class Administrator {
     private int queryCount;
 
     Administrator(
-            AustralisClient client, ClusterConfig config, RunClock clock, Consumer<Violation> violationListener, long seed) {
+            AustralisClient client,
+            ClusterConfig config,
+            RunClock clock,
+            Consumer<Violation> violationListener,
+            long seed) {
         this.client = client;
         this.config = config;
         this.clock = clock;
@@ -113,7 +117,11 @@ final class Administrator {
                     .filter(queryStatus -> queryStatus.name().equals(query.getName()))
                     .flatMap(queryStatus -> queryStatus.fragments().stream())
                     .map(fragment -> new History.Replica(
-                            query, fragment.stage(), fragment.partition(), fragment.node(), config.getNode(fragment.node()).region()))
+                            query,
+                            fragment.stage(),
+                            fragment.partition(),
+                            fragment.node(),
+                            config.getNode(fragment.node()).region()))
                     .toList();
             if (queryReplicas.isEmpty()) {
                 return;

@@ -91,7 +91,8 @@ enum CheckedQuery {
 
     /** Each of the {@code extraOptions} is preceded by a comma. */
     String formatDefinition(String queryName, String extraOptions) {
-        return "CREATE QUERY " + queryName + " WITH (max_delay = '" + MAX_DELAY / SECOND + "s'" + options + extraOptions + ") AS\n" + select + ";\n";
+        return "CREATE QUERY " + queryName + " WITH (max_delay = '" + MAX_DELAY / SECOND + "s'" + options + extraOptions
+                + ") AS\n" + select + ";\n";
     }
 
     String getName() {

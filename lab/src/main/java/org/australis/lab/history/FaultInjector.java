@@ -30,7 +30,8 @@ final class FaultInjector {
      * Applies a fault 4 to 7 s after the elapsed time {@code delayStart}, ends it after 1 to 12 s, and returns when every
      * node listens again.
      */
-    Fault injectFault(long delayStart, History history, List<History.Replica> placement) throws IOException, InterruptedException {
+    Fault injectFault(long delayStart, History history, List<History.Replica> placement)
+            throws IOException, InterruptedException {
         clock.sleepUntil(delayStart + random.nextLong(4 * SECOND, 7 * SECOND));
         Fault fault = drawFault();
         long duration = random.nextLong(SECOND, 12 * SECOND);

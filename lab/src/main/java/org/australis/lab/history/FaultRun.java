@@ -60,10 +60,12 @@ public final class FaultRun {
                 cluster.listNodeNames().stream().map(cluster::getLogFile).toList(),
                 history.getInput(),
                 Instant.now().minusNanos(clock.readElapsed()));
-        reporter = new ViolationReporter(history, directory.resolve("violations.tsv"), monitor::describeConditions, progressListener);
+        reporter = new ViolationReporter(
+                history, directory.resolve("violations.tsv"), monitor::describeConditions, progressListener);
         checker = new HistoryChecker(history, reporter, directory);
         injector = new FaultInjector(cluster, clock, options.kinds(), options.seed());
-        administrator = new Administrator(clients.getFirst(), cluster.getConfig(), clock, reporter::reportViolation, options.seed());
+        administrator = new Administrator(
+                clients.getFirst(), cluster.getConfig(), clock, reporter::reportViolation, options.seed());
         subscribers = new SubscriberDriver(cluster, clients, checker, clock, options.seed());
     }
 
@@ -79,8 +81,11 @@ public final class FaultRun {
         List<AustralisClient> clients = new ArrayList<>();
         try (LocalCluster cluster = LocalCluster.start(clusterPath, options.cluster());
                 HttpApi api = HttpApi.create(cluster)) {
-            cluster.getConfig().listRegions().forEach(region -> clients.add(AustralisClient.connect(cluster.getDirectory(), region)));
-            clients.getFirst().executeSql(workload.formatDefinitions(options.retention()) + CheckedQuery.formatDefinitions());
+            cluster.getConfig()
+                    .listRegions()
+                    .forEach(region -> clients.add(AustralisClient.connect(cluster.getDirectory(), region)));
+            clients.getFirst()
+                    .executeSql(workload.formatDefinitions(options.retention()) + CheckedQuery.formatDefinitions());
             try (SourceDriver sources = new SourceDriver(cluster, workload, api)) {
                 report = new FaultRun(options, directory, progressListener, cluster, clients).runPhases(sources, api);
             }
@@ -136,7 +141,8 @@ public final class FaultRun {
         boolean isCorrected = true;
         while (isCorrected
                 && !hasTaskFailed.getAsBoolean()
-                && clock.readElapsed() < options.warmup().plus(options.duration()).toNanos()) {
+                && clock.readElapsed()
+                        < options.warmup().plus(options.duration()).toNanos()) {
             long delayStart = clock.readElapsed();
             Administrator.TemporaryQuery query = administrator.createQuery(subscribers);
             List<History.Replica> placement = administrator.readPlacement();

@@ -14,7 +14,13 @@ import org.australis.lab.cluster.LocalClusterOptions;
  * @param retention the retention of the input table
  */
 public record FaultRunOptions(
-        LocalClusterOptions cluster, long seed, int rate, Duration warmup, Duration duration, Duration retention, List<FaultKind> kinds) {
+        LocalClusterOptions cluster,
+        long seed,
+        int rate,
+        Duration warmup,
+        Duration duration,
+        Duration retention,
+        List<FaultKind> kinds) {
     private static final int MAX_REGION_COUNT = 32;
     /** A segment of the HTTP site must fit in a request body. */
     private static final int MAX_RATE_PER_REGION = 500_000;
@@ -32,7 +38,8 @@ public record FaultRunOptions(
             throw AustralisException.invalid("the rate must be from 1 to " + maxRate + ", but it is " + rate);
         }
         if (retention.compareTo(MIN_RETENTION) < 0) {
-            throw AustralisException.invalid("the retention must be at least " + MIN_RETENTION.toSeconds() + " s, but it is " + retention.toSeconds() + " s");
+            throw AustralisException.invalid("the retention must be at least " + MIN_RETENTION.toSeconds()
+                    + " s, but it is " + retention.toSeconds() + " s");
         }
         kinds = List.copyOf(kinds);
     }

@@ -87,7 +87,9 @@ final class FreshnessChecker {
         ExpectedRow worstRow = null;
         for (ExpectedRow expected : requiredRows) {
             Long arrivalTime = arrivals.get(expected.row());
-            long latency = arrivalTime == null ? Long.MAX_VALUE : arrivalTime - input.getSendTime(expected.row().time());
+            long latency = arrivalTime == null
+                    ? Long.MAX_VALUE
+                    : arrivalTime - input.getSendTime(expected.row().time());
             maxLatency = Math.max(maxLatency, arrivalTime == null ? 0 : latency);
             lateRowCount += latency > CheckedQuery.MAX_DELAY ? 1 : 0;
             if (latency > worstLatency) {
@@ -109,7 +111,9 @@ final class FreshnessChecker {
                 sendTime,
                 sendTime + CheckedQuery.MAX_DELAY,
                 expected.row() + " of sites " + history.getWorkload().listSites(expected.siteMask())
-                        + (latency == Long.MAX_VALUE ? " did not arrive" : " arrived after " + Workload.formatElapsed(latency))
+                        + (latency == Long.MAX_VALUE
+                                ? " did not arrive"
+                                : " arrived after " + Workload.formatElapsed(latency))
                         + "; " + lateFraction + " reachable rows of that second were late"));
     }
 
@@ -119,7 +123,9 @@ final class FreshnessChecker {
         long firstElapsed = expected.firstInputTime() - Workload.START_TIME;
         int httpSite = history.getWorkload().getHttpSite();
         for (int index = faults.size() - 1;
-                index >= 0 && firstElapsed - TimingChecker.HTTP_TIMEOUT < faults.get(index).end();
+                index >= 0
+                        && firstElapsed - TimingChecker.HTTP_TIMEOUT
+                                < faults.get(index).end();
                 index--) {
             Fault fault = faults.get(index);
             if (fault.start() > deadline) {
@@ -127,7 +133,8 @@ final class FreshnessChecker {
             }
             boolean delaysHttpSite = (expected.siteMask() & (1L << httpSite)) != 0
                     && Reachability.hasNodeIn(fault, List.of(Workload.getRegion(httpSite)));
-            if (delaysHttpSite || (firstElapsed < fault.end() && !reachability.isReachable(expected.siteMask(), index))) {
+            if (delaysHttpSite
+                    || (firstElapsed < fault.end() && !reachability.isReachable(expected.siteMask(), index))) {
                 return false;
             }
         }

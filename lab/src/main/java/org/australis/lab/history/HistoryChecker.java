@@ -27,7 +27,8 @@ final class HistoryChecker {
     }
 
     void addSubscriber(SubscriberLog log) {
-        QueryOracle oracle = oracles.computeIfAbsent(log.getQuery(), query -> new QueryOracle(query, history.getInput()));
+        QueryOracle oracle =
+                oracles.computeIfAbsent(log.getQuery(), query -> new QueryOracle(query, history.getInput()));
         checkers.add(new SubscriberChecker(
                 history, oracle, log, eventDirectory.resolve(log.getName() + ".txt"), reporter::reportViolation));
     }

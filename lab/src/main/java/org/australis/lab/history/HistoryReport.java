@@ -30,7 +30,8 @@ public final class HistoryReport {
                 + countRows(Observation.Type.TENTATIVE) + " tentative rows, "
                 + countEvents(Observation.Type.UNDO) + " undos, "
                 + countEvents(Observation.Type.RECONNECTION) + " HTTP connections");
-        lines.add("worst latency of " + streamTimings(TimingChecker.Result::requiredRowCount).sum() + " reachable rows: "
+        lines.add("worst latency of "
+                + streamTimings(TimingChecker.Result::requiredRowCount).sum() + " reachable rows: "
                 + formatMaximum(TimingChecker.Result::maxLatency) + "; worst correction time: "
                 + formatMaximum(TimingChecker.Result::maxCorrectionTime));
         lines.add("worst delay of the load generator: "
@@ -46,7 +47,9 @@ public final class HistoryReport {
     }
 
     private LongStream streamTimings(ToLongFunction<TimingChecker.Result> getValue) {
-        return checkers.stream().flatMap(checker -> checker.getTimingResult().stream()).mapToLong(getValue);
+        return checkers.stream()
+                .flatMap(checker -> checker.getTimingResult().stream())
+                .mapToLong(getValue);
     }
 
     private long countRows(Observation.Type type) {

@@ -57,7 +57,8 @@ final class InputLog {
 
     /** Returns the totals of the second that begins at {@code windowStart}, ordered by site. */
     synchronized List<ExpectedRow> listTotals(long windowStart) {
-        return List.copyOf(totals.getOrDefault(windowStart + SECOND - 1, Map.of()).values());
+        return List.copyOf(
+                totals.getOrDefault(windowStart + SECOND - 1, Map.of()).values());
     }
 
     /** Returns the elapsed time at which all sites had sent their input up to and including {@code eventTime}. */

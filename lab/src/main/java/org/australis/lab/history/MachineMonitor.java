@@ -25,8 +25,8 @@ import java.util.regex.Pattern;
 
 /** Collects what can explain a missed time bound: event-loop stalls, CPU load and late sources. Thread-safe. */
 final class MachineMonitor {
-    private static final Pattern STALL_LINE =
-            Pattern.compile("^(\\d{4}-[\\d-]+T[\\d:.]+(?:Z|[+-][\\d:]+)) .* stalled for (\\d+) ms.*$", Pattern.MULTILINE);
+    private static final Pattern STALL_LINE = Pattern.compile(
+            "^(\\d{4}-[\\d-]+T[\\d:.]+(?:Z|[+-][\\d:]+)) .* stalled for (\\d+) ms.*$", Pattern.MULTILINE);
     private static final int MAX_LISTED_STALL_COUNT = 3;
 
     /** A node logs a stall when it has ended. */
@@ -48,7 +48,9 @@ final class MachineMonitor {
 
     /** Samples the CPU load, and reads the new complete lines of each log. */
     synchronized void collectSample(long elapsed) throws IOException {
-        cpuLoads.put(elapsed, ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
+        cpuLoads.put(
+                elapsed,
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad());
         for (Map.Entry<Path, Long> logOffset : logOffsets.entrySet()) {
             try (InputStream stream = Files.newInputStream(logOffset.getKey())) {
                 stream.skipNBytes(logOffset.getValue());
@@ -56,7 +58,8 @@ final class MachineMonitor {
                 int length = text.lastIndexOf('\n') + 1;
                 logOffset.setValue(logOffset.getValue() + length);
                 for (Matcher match = STALL_LINE.matcher(text).region(0, length); match.find(); ) {
-                    long end = Duration.between(origin, Instant.parse(match.group(1))).toNanos();
+                    long end = Duration.between(origin, Instant.parse(match.group(1)))
+                            .toNanos();
                     stalls.add(new Stall(end, Long.parseLong(match.group(2)) * MILLISECOND, match.group()));
                 }
             }
@@ -78,6 +81,9 @@ final class MachineMonitor {
                 + (Double.isNaN(cpuLoad) ? "" : ", machine CPU " + Math.round(100 * cpuLoad) + "%")
                 + ", load generator delay " + Workload.formatElapsed(input.computeMaxSendDelay(from, to)) + ", "
                 + overlapping.size() + " event-loop stalls "
-                + overlapping.stream().limit(MAX_LISTED_STALL_COUNT).map(Stall::logLine).toList();
+                + overlapping.stream()
+                        .limit(MAX_LISTED_STALL_COUNT)
+                        .map(Stall::logLine)
+                        .toList();
     }
 }

@@ -17,7 +17,8 @@ final class QueryOracle {
     private final CheckedQuery query;
     private final InputLog inputLog;
     /** The rows by the start of their second, in access order. */
-    private final SequencedMap<Long, List<ExpectedRow>> cache = new LinkedHashMap<>(MAX_CACHED_SECOND_COUNT, 0.75f, true);
+    private final SequencedMap<Long, List<ExpectedRow>> cache =
+            new LinkedHashMap<>(MAX_CACHED_SECOND_COUNT, 0.75f, true);
 
     QueryOracle(CheckedQuery query, InputLog inputLog) {
         this.query = query;
@@ -32,8 +33,11 @@ final class QueryOracle {
     List<ExpectedRow> listExpectedRows(long from, long to) {
         List<ExpectedRow> rows = new ArrayList<>();
         long end = Math.min(to, getResultEnd());
-        for (long start = Workload.truncateToSecond(Math.max(from, Workload.START_TIME)); start < end; start += SECOND) {
-            rows.addAll(Ranges.selectSpan(loadSecond(start), expected -> expected.row().time(), from, to));
+        for (long start = Workload.truncateToSecond(Math.max(from, Workload.START_TIME));
+                start < end;
+                start += SECOND) {
+            rows.addAll(Ranges.selectSpan(
+                    loadSecond(start), expected -> expected.row().time(), from, to));
         }
         return rows;
     }
@@ -53,7 +57,10 @@ final class QueryOracle {
         for (long lookback = CheckedQuery.LOOKBACK; ; lookback *= 2) {
             long inputStart = start - lookback;
             List<ExpectedRow> rows = Ranges.selectSpan(
-                    query.evaluateInput(inputLog.listWatchedRows(inputStart, start + SECOND)), expected -> expected.row().time(), start, start + SECOND);
+                    query.evaluateInput(inputLog.listWatchedRows(inputStart, start + SECOND)),
+                    expected -> expected.row().time(),
+                    start,
+                    start + SECOND);
             if (rows.stream().allMatch(row -> row.firstInputTime() >= inputStart + ReferenceQueries.SESSION_GAP)) {
                 return List.copyOf(rows);
             }
@@ -67,11 +74,9 @@ final class QueryOracle {
         }
         return switch (query.getShape()) {
             case IDS -> {
-                List<InputRow> named =
-                        listCandidates(row, row.time() - CheckedQuery.LOOKBACK)
-                                .stream()
-                                .filter(input -> row.values().contains(input.id()))
-                                .toList();
+                List<InputRow> named = listCandidates(row, row.time() - CheckedQuery.LOOKBACK).stream()
+                        .filter(input -> row.values().contains(input.id()))
+                        .toList();
                 yield countOccurrences(row, query.evaluateInput(named)) >= count;
             }
             case ITEM_TOTAL -> {
@@ -95,13 +100,13 @@ final class QueryOracle {
 
     /** Returns the input rows of the item of {@code row}, from {@code firstTime} to its result time. */
     private List<InputRow> listCandidates(ResultRow row, long firstTime) {
-        return inputLog.listWatchedRows(firstTime, row.time() + 1).stream().filter(input -> input.item() == row.getValue(0)).toList();
+        return inputLog.listWatchedRows(firstTime, row.time() + 1).stream()
+                .filter(input -> input.item() == row.getValue(0))
+                .toList();
     }
 
     private static long countOccurrences(ResultRow row, List<ExpectedRow> result) {
-        return result.stream()
-                .filter(expected -> expected.row().equals(row))
-                .count();
+        return result.stream().filter(expected -> expected.row().equals(row)).count();
     }
 
     /** Appends {@code rowCount} of the candidates whose ids add up to {@code idSum}, or appends nothing and fails. */

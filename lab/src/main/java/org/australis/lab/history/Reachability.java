@@ -32,7 +32,9 @@ final class Reachability {
         if (cache.size() > MAX_CACHE_SIZE) {
             cache.clear();
         }
-        return cache.computeIfAbsent(new CacheKey(siteMask, faultIndex), _ -> hasPath(siteMask, history.listFaults().get(faultIndex), history.getPlacement(faultIndex)));
+        return cache.computeIfAbsent(
+                new CacheKey(siteMask, faultIndex),
+                _ -> hasPath(siteMask, history.listFaults().get(faultIndex), history.getPlacement(faultIndex)));
     }
 
     private boolean hasPath(long siteMask, Fault fault, List<History.Replica> placement) {
@@ -40,8 +42,9 @@ final class Reachability {
                 .filter(replica -> replica.query() == query)
                 .collect(Collectors.groupingBy(
                         History.Replica::stage, TreeMap::new, Collectors.groupingBy(History.Replica::partition)));
-        List<String> sourceRegions =
-                history.getWorkload().listSites(siteMask).stream().map(Workload::getRegion).toList();
+        List<String> sourceRegions = history.getWorkload().listSites(siteMask).stream()
+                .map(Workload::getRegion)
+                .toList();
         if (fault.kind() == FaultKind.KILL_ALL || (isRegionFailure(fault) && hasNodeIn(fault, sourceRegions))) {
             return false;
         }

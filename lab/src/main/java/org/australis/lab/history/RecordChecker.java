@@ -24,7 +24,8 @@ final class RecordChecker {
     private long stableFrontier;
     private long lastStableArrival;
 
-    RecordChecker(Workload workload, QueryOracle oracle, SubscriberLog subscriber, Consumer<Violation> violationListener) {
+    RecordChecker(
+            Workload workload, QueryOracle oracle, SubscriberLog subscriber, Consumer<Violation> violationListener) {
         this.workload = workload;
         this.oracle = oracle;
         this.subscriber = subscriber;
@@ -54,7 +55,9 @@ final class RecordChecker {
         if (stableFrontier < subscriber.getRequiredFrontier()) {
             violationListener.accept(new Violation(
                     Promise.STABLE_OUTPUT,
-                    subscriber.getName(), lastStableArrival, lastStableArrival,
+                    subscriber.getName(),
+                    lastStableArrival,
+                    lastStableArrival,
                     "the stable output stops at " + Workload.formatTime(stableFrontier)));
         }
     }
@@ -189,6 +192,7 @@ final class RecordChecker {
     }
 
     private void addViolation(Promise promise, Observation event, String cause) {
-        violationListener.accept(new Violation(promise, subscriber.getName(), event.elapsed(), event.elapsed(), event + ": " + cause));
+        violationListener.accept(
+                new Violation(promise, subscriber.getName(), event.elapsed(), event.elapsed(), event + ": " + cause));
     }
 }

@@ -31,19 +31,29 @@ final class ReferenceQueries {
         input.stream()
                 .collect(Collectors.groupingBy(InputRow::site))
                 .forEach((site, rows) -> groupByWindow(rows, SECOND, SECOND)
-                        .forEach((end, window) -> result.add(ExpectedRow.create(end - 1, window, site, window.size(), sumColumns(window), end))));
+                        .forEach((end, window) -> result.add(
+                                ExpectedRow.create(end - 1, window, site, window.size(), sumColumns(window), end))));
         return result;
     }
 
     /** Combines the totals of two disjoint parts of one site's window. */
     static ExpectedRow mergeTotals(ExpectedRow first, ExpectedRow second) {
         ResultRow row = first.row();
-        List<Long> values = List.of(row.getValue(0), row.getValue(1) + second.row().getValue(1), row.getValue(2) + second.row().getValue(2), row.getValue(3));
-        return new ExpectedRow(new ResultRow(row.time(), values), first.siteMask(), Math.min(first.firstInputTime(), second.firstInputTime()));
+        List<Long> values = List.of(
+                row.getValue(0),
+                row.getValue(1) + second.row().getValue(1),
+                row.getValue(2) + second.row().getValue(2),
+                row.getValue(3));
+        return new ExpectedRow(
+                new ResultRow(row.time(), values),
+                first.siteMask(),
+                Math.min(first.firstInputTime(), second.firstInputTime()));
     }
 
     private static long sumColumns(List<InputRow> rows) {
-        return rows.stream().mapToLong(row -> row.id() + row.stream() + row.item() + row.amount()).sum();
+        return rows.stream()
+                .mapToLong(row -> row.id() + row.stream() + row.item() + row.amount())
+                .sum();
     }
 
     static List<ExpectedRow> evaluateWindows(List<InputRow> input, long slide, long size) {

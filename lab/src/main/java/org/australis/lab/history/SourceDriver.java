@@ -4,24 +4,24 @@ import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
+import org.australis.client.Source;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
-import org.australis.client.Source;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.cluster.LocalCluster;
@@ -57,7 +57,8 @@ final class SourceDriver implements AutoCloseable {
      * Sends one segment per site and tick, and reports the first refusal of each site. The tick at which {@code
      * isLastTick} holds closes the streams. Segments are built before they are due, so that all sites send together.
      */
-    void sendLoad(RunClock clock, InputLog input, BooleanSupplier isLastTick, Consumer<Violation> violationListener) throws InterruptedException {
+    void sendLoad(RunClock clock, InputLog input, BooleanSupplier isLastTick, Consumer<Violation> violationListener)
+            throws InterruptedException {
         long from = Timestamps.BEGINNING;
         for (int tick = 0; from != Timestamps.END; tick++) {
             long to = isLastTick.getAsBoolean() ? Timestamps.END : Workload.getTickStart(tick + 1);
@@ -83,11 +84,13 @@ final class SourceDriver implements AutoCloseable {
 
     /** Reports the first unacknowledged segment of each site. */
     void reportPendingSegments(Consumer<Violation> violationListener) {
-        pendingTicks.forEach((site, ticks) -> ticks.stream().findFirst()
+        pendingTicks.forEach((site, ticks) -> ticks.stream()
+                .findFirst()
                 .ifPresent(tick -> violationListener.accept(createViolation(site, tick, "is unacknowledged"))));
     }
 
-    private void trackAcknowledgement(int site, int tick, CompletableFuture<Void> acknowledgement, Consumer<Violation> violationListener) {
+    private void trackAcknowledgement(
+            int site, int tick, CompletableFuture<Void> acknowledgement, Consumer<Violation> violationListener) {
         Set<Integer> ticks = pendingTicks.computeIfAbsent(site, _ -> new ConcurrentSkipListSet<>());
         ticks.add(tick);
         var _ = acknowledgement.whenComplete((_, error) -> {
@@ -100,11 +103,13 @@ final class SourceDriver implements AutoCloseable {
 
     private static Violation createViolation(int site, int tick, String outcome) {
         long dueTime = (tick + 1) * Workload.TICK_DURATION;
-        return new Violation(Violation.Promise.ACKNOWLEDGEMENT, "site " + site, dueTime, dueTime, "tick " + tick + " " + outcome);
+        return new Violation(
+                Violation.Promise.ACKNOWLEDGEMENT, "site " + site, dueTime, dueTime, "tick " + tick + " " + outcome);
     }
 
     /** Returns the action that sends the segment. */
-    private Supplier<CompletableFuture<Void>> prepareSegment(int site, int tick, long from, long to, List<InputRow> rows) {
+    private Supplier<CompletableFuture<Void>> prepareSegment(
+            int site, int tick, long from, long to, List<InputRow> rows) {
         if (site == workload.getHttpSite()) {
             String body = formatSegments(site, from, to, rows);
             return () -> postSegments(tick, body);
@@ -138,7 +143,8 @@ final class SourceDriver implements AutoCloseable {
                             + ",\"id\":" + row.id() + ",\"item\":" + row.item() + ",\"amount\":" + row.amount() + "}");
                 }
             }
-            segments.add("{\"stream\":\"" + stream + "\",\"from\":" + formatJsonTime(from) + ",\"to\":" + formatJsonTime(to) + ",\"rows\":" + rowArray + "}");
+            segments.add("{\"stream\":\"" + stream + "\",\"from\":" + formatJsonTime(from) + ",\"to\":"
+                    + formatJsonTime(to) + ",\"rows\":" + rowArray + "}");
         }
         return segments.toString();
     }

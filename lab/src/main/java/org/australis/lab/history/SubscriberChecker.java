@@ -23,7 +23,11 @@ final class SubscriberChecker {
     private final Map<Observation.Type, Long> rowCounts = new EnumMap<>(Observation.Type.class);
 
     SubscriberChecker(
-            History history, QueryOracle oracle, SubscriberLog log, Path eventFile, Consumer<Violation> violationListener) {
+            History history,
+            QueryOracle oracle,
+            SubscriberLog log,
+            Path eventFile,
+            Consumer<Violation> violationListener) {
         input = history.getInput();
         this.log = log;
         this.eventFile = eventFile;

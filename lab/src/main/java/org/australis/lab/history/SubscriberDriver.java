@@ -25,7 +25,8 @@ final class SubscriberDriver implements AutoCloseable {
     private final CountDownLatch pausesEnded = new CountDownLatch(1);
 
     /** {@code clients} has one client per region, in the order of the configuration. */
-    SubscriberDriver(LocalCluster cluster, List<AustralisClient> clients, HistoryChecker checker, RunClock clock, long seed) {
+    SubscriberDriver(
+            LocalCluster cluster, List<AustralisClient> clients, HistoryChecker checker, RunClock clock, long seed) {
         this.cluster = cluster;
         this.clients = clients;
         this.checker = checker;
@@ -38,7 +39,8 @@ final class SubscriberDriver implements AutoCloseable {
         List<String> regions = cluster.getConfig().listRegions();
         for (CheckedQuery query : CheckedQuery.values()) {
             for (int index = 0; index < regions.size(); index++) {
-                subscribeClient(index, query.getName(), new SubscriberLog(query, regions.get(index), regions.get(index)));
+                subscribeClient(
+                        index, query.getName(), new SubscriberLog(query, regions.get(index), regions.get(index)));
             }
             SubscriberLog httpLog = new SubscriberLog(query, "http", null);
             registerLog(httpLog);
@@ -48,7 +50,8 @@ final class SubscriberDriver implements AutoCloseable {
                 httpSubscriber.readEvents();
                 return null;
             });
-            Subscription subscription = subscribeInRandomRegion(query.getName(), new SubscriberLog(query, "paused", null));
+            Subscription subscription =
+                    subscribeInRandomRegion(query.getName(), new SubscriberLog(query, "paused", null));
             long pauseDuration = random.nextLong(10 * SECOND, 300 * SECOND);
             var _ = executor.submit(() -> {
                 pauseRepeatedly(subscription, pauseDuration);
@@ -67,7 +70,8 @@ final class SubscriberDriver implements AutoCloseable {
 
     /** Returns whether each subscriber with time bounds has stable output up to the elapsed time {@code elapsed}. */
     boolean isStableUntil(long elapsed) {
-        return logs.stream().allMatch(log -> log.getRegion() == null || log.getStableFrontier() >= Workload.START_TIME + elapsed);
+        return logs.stream()
+                .allMatch(log -> log.getRegion() == null || log.getStableFrontier() >= Workload.START_TIME + elapsed);
     }
 
     boolean haveAllEnded() {

@@ -30,14 +30,20 @@ final class TimingChecker {
     private final Reachability reachability;
     private final FreshnessChecker freshnessChecker;
     private final Consumer<Violation> violationListener;
-    private final List<StateChange> stateChanges = new ArrayList<>(List.of(new StateChange(Long.MIN_VALUE, "stable", "the start")));
+    private final List<StateChange> stateChanges =
+            new ArrayList<>(List.of(new StateChange(Long.MIN_VALUE, "stable", "the start")));
     /** For each corrected fault, the time from its end until the stable output covered it. */
     private final List<Long> correctionTimes = new ArrayList<>();
 
     private long lastEventTime;
     private int checkedFaultCount;
 
-    TimingChecker(History history, QueryOracle oracle, SubscriberLog subscriber, String region, Consumer<Violation> violationListener) {
+    TimingChecker(
+            History history,
+            QueryOracle oracle,
+            SubscriberLog subscriber,
+            String region,
+            Consumer<Violation> violationListener) {
         this.history = history;
         this.subscriber = subscriber;
         this.violationListener = violationListener;
@@ -49,7 +55,11 @@ final class TimingChecker {
     void checkEvent(Observation event) {
         freshnessChecker.recordArrivals(event);
         if (event.elapsed() - lastEventTime > MAX_EVENT_GAP) {
-            addViolation(Promise.STATUS, lastEventTime, event.elapsed(), "no event from " + Workload.formatElapsed(lastEventTime) + " until " + event);
+            addViolation(
+                    Promise.STATUS,
+                    lastEventTime,
+                    event.elapsed(),
+                    "no event from " + Workload.formatElapsed(lastEventTime) + " until " + event);
         }
         lastEventTime = Math.max(lastEventTime, event.elapsed());
         String state = stateChanges.getLast().state();
@@ -83,7 +93,11 @@ final class TimingChecker {
             }
             checkState(fault, checkedFaultCount);
             if (!isCorrected || correctionTimes.get(checkedFaultCount) > bound) {
-                addViolation(Promise.CORRECTION, fault.end(), fault.end() + bound, "not stable within " + Workload.formatElapsed(bound) + " after " + fault);
+                addViolation(
+                        Promise.CORRECTION,
+                        fault.end(),
+                        fault.end() + bound,
+                        "not stable within " + Workload.formatElapsed(bound) + " after " + fault);
             }
             while (stateChanges.size() > 1 && stateChanges.get(1).elapsed() < fault.end()) {
                 stateChanges.removeFirst();
@@ -146,12 +160,18 @@ final class TimingChecker {
     private void requireState(Promise promise, long from, long to, Predicate<String> isAllowed, String reason) {
         for (int index = 0; index < stateChanges.size() && from < to; index++) {
             StateChange change = stateChanges.get(index);
-            long end = index + 1 < stateChanges.size() ? stateChanges.get(index + 1).elapsed() : Long.MAX_VALUE;
+            long end = index + 1 < stateChanges.size()
+                    ? stateChanges.get(index + 1).elapsed()
+                    : Long.MAX_VALUE;
             if (change.elapsed() < to && end > from && !isAllowed.test(change.state())) {
                 long violationTime = Math.max(from, change.elapsed());
-                addViolation(promise, violationTime - CheckedQuery.MAX_DELAY, violationTime,
+                addViolation(
+                        promise,
+                        violationTime - CheckedQuery.MAX_DELAY,
+                        violationTime,
                         "the state was " + change.state() + " since " + change.cause()
-                        + (end == Long.MAX_VALUE ? "" : ", until " + Workload.formatElapsed(end)) + ", although " + reason);
+                                + (end == Long.MAX_VALUE ? "" : ", until " + Workload.formatElapsed(end))
+                                + ", although " + reason);
                 return;
             }
         }

@@ -27,7 +27,10 @@ final class ViolationReporter {
     private final Map<Promise, Map<Integer, Group>> groups = new EnumMap<>(Promise.class);
 
     ViolationReporter(
-            History history, Path file, Function<Violation, String> describeConditions, Consumer<String> progressListener)
+            History history,
+            Path file,
+            Function<Violation, String> describeConditions,
+            Consumer<String> progressListener)
             throws IOException {
         this.history = history;
         this.file = Files.writeString(file, "promise\tsubject\tfrom\tto\tevidence\tlast_fault\tconditions\n");
@@ -36,7 +39,9 @@ final class ViolationReporter {
     }
 
     synchronized void reportViolation(Violation violation) {
-        int faultCount = (int) history.listFaults().stream().filter(fault -> fault.start() <= violation.to()).count();
+        int faultCount = (int) history.listFaults().stream()
+                .filter(fault -> fault.start() <= violation.to())
+                .count();
         List<String> fields = List.of(
                 violation.promise().name(),
                 violation.subject(),
@@ -46,7 +51,10 @@ final class ViolationReporter {
                 describeLastFault(faultCount),
                 describeConditions.apply(violation));
         Group group = groups.computeIfAbsent(violation.promise(), _ -> new TreeMap<>())
-                .merge(faultCount, new Group(violation, 1), (previous, _) -> new Group(previous.firstViolation(), previous.violationCount() + 1));
+                .merge(
+                        faultCount,
+                        new Group(violation, 1),
+                        (previous, _) -> new Group(previous.firstViolation(), previous.violationCount() + 1));
         if (group.violationCount() == 1) {
             progressListener.accept("violation: " + String.join(" | ", fields));
         }
@@ -66,17 +74,22 @@ final class ViolationReporter {
         List<String> lines = new ArrayList<>();
         for (Promise promise : Promise.values()) {
             Map<Integer, Group> groupsByFault = groups.getOrDefault(promise, Map.of());
-            long violationCount = groupsByFault.values().stream().mapToLong(Group::violationCount).sum();
+            long violationCount = groupsByFault.values().stream()
+                    .mapToLong(Group::violationCount)
+                    .sum();
             lines.add(String.format(Locale.ROOT, "%-16s %d violations", promise, violationCount));
             groupsByFault.forEach((faultCount, group) -> {
                 lines.add("    " + group.violationCount() + " with " + describeLastFault(faultCount));
-                lines.add("        " + group.firstViolation().subject() + ": " + group.firstViolation().evidence());
+                lines.add("        " + group.firstViolation().subject() + ": "
+                        + group.firstViolation().evidence());
             });
         }
         return lines;
     }
 
     private String describeLastFault(int faultCount) {
-        return faultCount == 0 ? "no fault" : history.listFaults().get(faultCount - 1).toString();
+        return faultCount == 0
+                ? "no fault"
+                : history.listFaults().get(faultCount - 1).toString();
     }
 }

@@ -6,16 +6,16 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.Comparator;
-import org.junit.jupiter.api.io.TempDir;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.history.Violation.Promise;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -24,7 +24,11 @@ class HistoryReportTest {
     private static final Workload WORKLOAD = new Workload(7, 400, 3);
     private static final int SECOND_COUNT = 40;
     private static final int TICK_COUNT = 10 * SECOND_COUNT;
-    private static final List<InputRow> INPUT = IntStream.range(0, TICK_COUNT).boxed().flatMap(tick -> generateTick(tick).stream()).sorted(Comparator.comparingLong(InputRow::time)).toList();
+    private static final List<InputRow> INPUT = IntStream.range(0, TICK_COUNT)
+            .boxed()
+            .flatMap(tick -> generateTick(tick).stream())
+            .sorted(Comparator.comparingLong(InputRow::time))
+            .toList();
     private static final int SPLIT_SECOND = 5;
     private static final int HEAL_SECOND = 15;
     private static final List<Observation.Missing> MISSING =
@@ -192,16 +196,18 @@ class HistoryReportTest {
     }
 
     private static List<InputRow> generateTick(int tick) {
-        return IntStream.range(0, WORKLOAD.countSites()).boxed().flatMap(site -> WORKLOAD.generateRows(site, tick).stream()).toList();
+        return IntStream.range(0, WORKLOAD.countSites())
+                .boxed()
+                .flatMap(site -> WORKLOAD.generateRows(site, tick).stream())
+                .toList();
     }
 
     /** Returns one span per second for a subscriber in r01, which lacks the sites of r02 during the split. */
     private List<Observation> createEvents() {
         List<ExpectedRow> whole = query.evaluateInput(INPUT);
-        List<ExpectedRow> partial = query.evaluateInput(
-                INPUT.stream()
-                        .filter(row -> row.site() / 2 != 1 || row.time() < Workload.START_TIME + SPLIT_SECOND * SECOND)
-                        .toList());
+        List<ExpectedRow> partial = query.evaluateInput(INPUT.stream()
+                .filter(row -> row.site() / 2 != 1 || row.time() < Workload.START_TIME + SPLIT_SECOND * SECOND)
+                .toList());
         List<Observation> result = new ArrayList<>();
         for (int second = 0; second < SECOND_COUNT; second++) {
             long elapsed = (second + 1) * SECOND;
@@ -271,11 +277,14 @@ class HistoryReportTest {
 
     private HistoryChecker createChecker(History history, List<Violation> violations) {
         try {
-            ViolationReporter reporter = new ViolationReporter(history, outputDirectory.resolve("violations.tsv"),
+            ViolationReporter reporter = new ViolationReporter(
+                    history,
+                    outputDirectory.resolve("violations.tsv"),
                     violation -> {
                         violations.add(violation);
                         return "";
-                    }, progressLines::add);
+                    },
+                    progressLines::add);
             return new HistoryChecker(history, reporter, outputDirectory);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

@@ -18,12 +18,14 @@ class MachineMonitorTest {
         Path logFile = Files.writeString(directory.resolve("r01-n01.log"), """
                 2027-01-01T00:00:02.000Z [r01-n01] WARN NettyEventLoop - event loop stalled for 240 ms
                 2027-01-01T00:00:14.000Z [r01-n01] WARN NettyEventLoop - event loop stal""");
-        MachineMonitor monitor = new MachineMonitor(List.of(logFile), new InputLog(), Instant.parse("2027-01-01T00:00:00Z"));
+        MachineMonitor monitor =
+                new MachineMonitor(List.of(logFile), new InputLog(), Instant.parse("2027-01-01T00:00:00Z"));
         monitor.collectSample(14 * SECOND);
         Files.writeString(logFile, "led for 2500 ms\n", StandardOpenOption.APPEND);
         monitor.collectSample(15 * SECOND);
 
-        assertThat(monitor.describeConditions(new Violation(Violation.Promise.FRESHNESS, "", 10 * SECOND, 13 * SECOND, "")))
+        assertThat(monitor.describeConditions(
+                        new Violation(Violation.Promise.FRESHNESS, "", 10 * SECOND, 13 * SECOND, "")))
                 .contains("from 2027-01-01T00:00:10Z", "1 event-loop stalls", "stalled for 2500 ms");
     }
 }
