@@ -49,15 +49,19 @@ public final class AustralisClient implements AutoCloseable {
 
     /** {@code clientName} appears in the nodes' logs, and is the SOCKS5 user name under WAN emulation. */
     public static AustralisClient connect(ClusterDirectory directory, String region, String clientName) {
+        return connect(directory, region, clientName, directory.readToken());
+    }
+
+    /** Presents {@code token} instead of the directory's {@code admin.token}. */
+    public static AustralisClient connect(ClusterDirectory directory, String region, String clientName, String token) {
         ClusterConfig config = directory.readConfig();
-        String token = directory.readToken();
         ProcessEnvironment process = ProcessEnvironment.startClient(config, clientName, region);
         ClientLoop loop = new ClientLoop(process);
         Endpoint endpoint = loop.await(process.compute(() -> {
             Environment environment = process.getEnvironment();
             String name = clientName + "-"
                     + HexFormat.of().toHexDigits(environment.random().nextLong());
-            return Endpoints.create(name, region, config, environment, token, false);
+            return Endpoints.createClient(name, region, config, environment, token);
         }));
         return new AustralisClient(loop, endpoint, true);
     }

@@ -14,6 +14,7 @@ import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.placement.LatencyMonitor;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.cluster.placement.ReplicaReplacer;
+import org.australis.cluster.security.TokenService;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
@@ -51,6 +52,7 @@ public final class ClusterNode {
         if (endpoint.config().catalogVoters().contains(endpoint.name())) {
             new CatalogVoter(endpoint).start();
         }
+        new TokenService(endpoint, catalog).start();
         catalog.start(this::listVotersByDistance);
         ingest.start();
         fragments.start();
@@ -60,6 +62,11 @@ public final class ClusterNode {
         status.start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         new LatencyMonitor(endpoint, catalog).start();
+    }
+
+    /** Returns whether the node has a copy of the catalog, without which it serves no client. */
+    public boolean isReady() {
+        return catalog.getSnapshot().getVersion() > 0;
     }
 
     public Catalog getCatalog() {

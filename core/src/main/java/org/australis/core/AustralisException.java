@@ -13,7 +13,9 @@ public class AustralisException extends RuntimeException {
         LIMIT_EXCEEDED,
         UNAVAILABLE,
         CORRUPT,
-        INTERNAL
+        INTERNAL,
+        /** The credential is valid, but its role does not permit the request. */
+        FORBIDDEN
     }
 
     private final Code code;

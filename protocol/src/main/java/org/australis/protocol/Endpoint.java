@@ -5,11 +5,18 @@ import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.protocol.rpc.Rpc;
+import org.australis.protocol.security.Authenticator;
 import org.australis.protocol.session.Messenger;
 
 /** A node or client of a cluster, with the services that its components share. All use one event loop. */
 public record Endpoint(
-        String name, String region, ClusterConfig config, Environment environment, Messenger messenger, Rpc rpc) {
+        String name,
+        String region,
+        ClusterConfig config,
+        Environment environment,
+        Messenger messenger,
+        Rpc rpc,
+        Authenticator authenticator) {
     public Scheduler scheduler() {
         return environment.scheduler();
     }

@@ -17,6 +17,7 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.Endpoints;
 import org.australis.protocol.admin.Futures;
+import org.australis.protocol.security.BearerToken;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.ProcessEnvironment;
@@ -35,8 +36,8 @@ public final class NodeServer implements AutoCloseable {
         InetSocketAddress httpAddress = resolveHttpAddress(node);
         this.url = node.url();
         this.process = process;
-        Endpoint endpoint = process.compute(
-                        () -> Endpoints.create(nodeName, node.region(), config, process.getEnvironment(), token, true))
+        Endpoint endpoint = process.compute(() -> Endpoints.createNode(
+                        nodeName, config, process.getEnvironment(), token, BearerToken.hashSecret(token)))
                 .join();
         ClusterNode clusterNode =
                 process.compute(() -> startClusterNode(endpoint)).join();

@@ -28,6 +28,15 @@ public record ClusterConfig(List<Node> nodes, List<String> catalogVoters, Map<St
         throw new AustralisException(AustralisException.Code.NOT_FOUND, "the cluster has no node '" + name + "'");
     }
 
+    public boolean hasNode(String name) {
+        return nodes.stream().anyMatch(node -> node.name().equals(name));
+    }
+
+    /** Returns whether the binary protocol and HTTP use TLS, which the scheme of the nodes' URLs selects. */
+    public boolean usesTls() {
+        return nodes.getFirst().url().startsWith("https:");
+    }
+
     public List<String> listRegions() {
         return nodes.stream().map(Node::region).distinct().sorted().toList();
     }

@@ -24,6 +24,14 @@ public interface Transport {
 
         /** Closes the connection or abandons the attempt. The local handler gets no further callback. */
         void close();
+
+        /** Returns the node name in the peer's verified certificate, or an empty string if it has presented none. */
+        default String getCertifiedName() {
+            return "";
+        }
+
+        /** Bounds what is buffered for a peer that has not authenticated: a longer first frame may close the connection. */
+        default void limitFirstFrame(int maxBytes) {}
     }
 
     /** Receives the events of one connection. */
@@ -35,6 +43,11 @@ public interface Transport {
 
         /** The peer closed the connection, or the connection or the attempt failed. */
         void onClose(String cause);
+
+        /** The attempt failed because the peer did not prove that it is the requested node. Replaces {@link #onClose}. */
+        default void onVerificationFailure(String cause) {
+            onClose(cause);
+        }
     }
 
     /** Starts one attempt to connect to a node of the cluster. Across a split, the attempt may never finish. */

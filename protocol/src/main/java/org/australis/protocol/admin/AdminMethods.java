@@ -7,28 +7,30 @@ import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.protocol.rpc.RpcMethod;
+import org.australis.protocol.security.Permission;
 
 /** The client-facing calls. Every node serves all of them. */
 public final class AdminMethods {
     public static final RpcMethod<SqlRequest, SqlResponse> EXECUTE_SQL =
-            new RpcMethod<>("execute_sql", SqlRequest.class, SqlResponse.class);
+            new RpcMethod<>("execute_sql", SqlRequest.class, SqlResponse.class, Permission.ADMIN);
     /** Answered from the node's copy of the catalog, so it works during a split. */
     public static final RpcMethod<NameRequest, TableDescription> DESCRIBE_TABLE =
-            new RpcMethod<>("describe_table", NameRequest.class, TableDescription.class);
+            new RpcMethod<>("describe_table", NameRequest.class, TableDescription.class, Permission.INGEST);
     /** Answered from the node's copy of the catalog, so it works during a split. */
     public static final RpcMethod<NameRequest, QueryDescription> DESCRIBE_QUERY =
-            new RpcMethod<>("describe_query", NameRequest.class, QueryDescription.class);
+            new RpcMethod<>("describe_query", NameRequest.class, QueryDescription.class, Permission.READ);
 
     public static final RpcMethod<ReferenceRows, SqlResponse> LOAD_REFERENCE_TABLE =
-            new RpcMethod<>("load_reference_table", ReferenceRows.class, SqlResponse.class);
+            new RpcMethod<>("load_reference_table", ReferenceRows.class, SqlResponse.class, Permission.ADMIN);
     /** The request names a query, or is empty for the whole cluster. */
     public static final RpcMethod<NameRequest, ClusterStatus> GET_STATUS =
-            new RpcMethod<>("get_status", NameRequest.class, ClusterStatus.class);
+            new RpcMethod<>("get_status", NameRequest.class, ClusterStatus.class, Permission.STATUS);
 
     public static final RpcMethod<OutcomeRequest, ScriptOutcome> GET_SCRIPT_OUTCOME =
-            new RpcMethod<>("get_script_outcome", OutcomeRequest.class, ScriptOutcome.class);
+            new RpcMethod<>("get_script_outcome", OutcomeRequest.class, ScriptOutcome.class, Permission.ADMIN);
 
-    public static final RpcMethod<Ping, PingResponse> PING = new RpcMethod<>("ping", Ping.class, PingResponse.class);
+    public static final RpcMethod<Ping, PingResponse> PING =
+            new RpcMethod<>("ping", Ping.class, PingResponse.class, Permission.STATUS);
 
     private AdminMethods() {}
 

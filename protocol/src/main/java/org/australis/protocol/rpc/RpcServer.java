@@ -1,6 +1,7 @@
 package org.australis.protocol.rpc;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,6 +10,7 @@ import java.util.function.Function;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
+import org.australis.protocol.security.Principal;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.slf4j.Logger;
@@ -18,25 +20,32 @@ import org.slf4j.LoggerFactory;
 final class RpcServer implements SessionHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
 
+    private record Registration(RpcMethod<?, ?> method, Function<byte[], CompletableFuture<?>> handler) {}
+
     private final Consumer<Throwable> failureListener;
-    private final Map<String, Function<byte[], CompletableFuture<?>>> handlers = new HashMap<>();
+    private final Map<String, Registration> registrations = new HashMap<>();
 
     RpcServer(Consumer<Throwable> failureListener) {
         this.failureListener = failureListener;
     }
 
     <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        if (handlers.putIfAbsent(method.name(), body -> handler.apply(Json.decode(body, method.requestType())))
-                != null) {
+        Registration registration =
+                new Registration(method, body -> handler.apply(Json.decode(body, method.requestType())));
+        if (registrations.putIfAbsent(method.name(), registration) != null) {
             throw new IllegalStateException("method " + method.name() + " already has a handler");
         }
+    }
+
+    List<String> listMethodNames() {
+        return registrations.keySet().stream().sorted().toList();
     }
 
     @Override
     public void onMessage(Session session, WireReader message) {
         long callId = message.readVarLong();
         String methodName = message.readString();
-        invokeHandler(methodName, message.readBytes())
+        invokeHandler(session.getPrincipal(), methodName, message.readBytes())
                 .thenAccept(response -> sendResponse(session, callId, methodName, Json.encode(response)))
                 .exceptionally(failure -> {
                     sendError(session, callId, convertFailure(methodName, failure));
@@ -44,14 +53,15 @@ final class RpcServer implements SessionHandler {
                 });
     }
 
-    private CompletableFuture<?> invokeHandler(String methodName, byte[] body) {
-        Function<byte[], CompletableFuture<?>> handler = handlers.get(methodName);
-        if (handler == null) {
+    private CompletableFuture<?> invokeHandler(Principal caller, String methodName, byte[] body) {
+        Registration registration = registrations.get(methodName);
+        if (registration == null) {
             return CompletableFuture.failedFuture(new AustralisException(
                     AustralisException.Code.NOT_FOUND, "the node has no method '" + methodName + "'"));
         }
         try {
-            return handler.apply(body);
+            caller.requirePermission(registration.method().permission(), methodName);
+            return registration.handler().apply(body);
         } catch (RuntimeException exception) {
             return CompletableFuture.failedFuture(exception);
         }

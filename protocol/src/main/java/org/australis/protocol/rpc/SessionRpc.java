@@ -1,6 +1,7 @@
 package org.australis.protocol.rpc;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,6 +30,11 @@ public final class SessionRpc implements Rpc {
         return channels.computeIfAbsent(
                         nodeName, key -> new RpcChannel(messenger, scheduler, key, () -> channels.remove(key)))
                 .call(method, request, timeoutNanos);
+    }
+
+    /** Returns the names of the registered methods, in order. */
+    public List<String> listMethodNames() {
+        return server.listMethodNames();
     }
 
     @Override

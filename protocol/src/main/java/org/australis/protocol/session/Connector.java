@@ -2,6 +2,8 @@ package org.australis.protocol.session;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -34,17 +36,24 @@ final class Connector {
     private final String nodeName;
     private final TrafficClass trafficClass;
     private final Listener listener;
+    private final Consumer<AustralisException> refusalListener;
     private final List<Attempt> directAttempts = new ArrayList<>();
     private @Nullable Attempt tunnelAttempt;
     private @Nullable String lastRelayName;
     private long nextAttemptTime;
     private long unansweredSinceTime = Long.MAX_VALUE;
 
-    Connector(SessionMessenger messenger, String nodeName, TrafficClass trafficClass, Listener listener) {
+    Connector(
+            SessionMessenger messenger,
+            String nodeName,
+            TrafficClass trafficClass,
+            Listener listener,
+            Consumer<AustralisException> refusalListener) {
         this.messenger = messenger;
         this.nodeName = nodeName;
         this.trafficClass = trafficClass;
         this.listener = listener;
+        this.refusalListener = refusalListener;
     }
 
     /** Starts a direct attempt if one is due. {@code relayed} says that a tunnel is in use meanwhile. */
@@ -155,6 +164,14 @@ final class Connector {
             } else {
                 tunnelAttempt = null;
             }
+        }
+
+        @Override
+        public void onVerificationFailure(String cause) {
+            onClose(cause);
+            refusalListener.accept(new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "cannot verify the identity of node " + nodeName + ": " + cause));
         }
 
         void establish() {

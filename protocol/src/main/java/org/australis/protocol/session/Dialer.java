@@ -8,6 +8,7 @@ import java.util.Set;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +43,7 @@ final class Dialer {
         this.messenger = messenger;
         this.nodeName = nodeName;
         this.trafficClass = trafficClass;
-        connector = new Connector(messenger, nodeName, trafficClass, this::createLink);
+        connector = new Connector(messenger, nodeName, trafficClass, this::createLink, this::onRefusal);
     }
 
     Session addSession(Service service, SessionHandler handler) {
@@ -127,7 +128,7 @@ final class Dialer {
 
     private Link createLink(Transport.Connection connection) {
         connection.send(messenger.createHandshake(trafficClass).encode());
-        Link newLink = new Link(messenger, connection, nodeName, trafficClass, this);
+        Link newLink = new Link(messenger, connection, nodeName, Principal.ofNode(nodeName), trafficClass, this);
         messenger.addLink(newLink);
         newLink.requestFlush();
         if (link == null) {

@@ -35,6 +35,14 @@ final class FrameWriter {
         this.peerClock = peerClock;
     }
 
+    static byte[] encodeRefusal(AustralisException cause) {
+        WireWriter refusal = new WireWriter();
+        refusal.writeByte(REFUSAL_FRAME);
+        refusal.writeEnum(cause.code());
+        refusal.writeString(String.valueOf(cause.getMessage()));
+        return refusal.toByteArray();
+    }
+
     void writeOpen(long sessionId, Service service) {
         beginRecord(RecordType.OPEN, sessionId, 1);
         body.writeEnum(service);

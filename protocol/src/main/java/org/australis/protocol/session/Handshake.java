@@ -1,18 +1,33 @@
 package org.australis.protocol.session;
 
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Authenticator;
+import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
 
 /** The first frame of a connection, which the connecting side sends. */
-record Handshake(String name, String token, TrafficClass trafficClass) {
-    static final int PROTOCOL_VERSION = 1;
+record Handshake(String name, String token, TrafficClass trafficClass, PeerKind peerKind) {
+    static final int PROTOCOL_VERSION = 2;
     static final int MAX_BYTES = 1024;
 
     /** "AUST" in little-endian order. */
     private static final int MAGIC = 0x54535541;
+
+    /** What the dialer claims to be. The ordinals are part of the wire format. */
+    enum PeerKind {
+        CLIENT,
+        NODE,
+        /** A node that a relay has authenticated. The certificate of the connection is the relay's. */
+        RELAYED_NODE
+    }
+
+    /** Creates the handshake of a client. */
+    Handshake(String name, String token, TrafficClass trafficClass) {
+        this(name, token, trafficClass, PeerKind.CLIENT);
+    }
 
     byte[] encode() {
         WireWriter writer = new WireWriter();
@@ -21,11 +36,12 @@ record Handshake(String name, String token, TrafficClass trafficClass) {
         writer.writeString(name);
         writer.writeString(token);
         writer.writeEnum(trafficClass);
+        writer.writeEnum(peerKind);
         return writer.toByteArray();
     }
 
-    /** Decodes a handshake, and throws unless its version is supported and its token is {@code expectedToken}. */
-    static Handshake authenticate(byte[] frame, String expectedToken) {
+    /** Decodes a handshake, and throws unless its version is supported. */
+    static Handshake decode(byte[] frame) {
         if (frame.length > MAX_BYTES) {
             throw AustralisException.corrupt(
                     "the handshake has " + frame.length + " bytes, but the limit is " + MAX_BYTES);
@@ -40,10 +56,39 @@ record Handshake(String name, String token, TrafficClass trafficClass) {
                     "protocol version " + version + " is not supported; the node uses version " + PROTOCOL_VERSION);
         }
         String name = reader.readString();
-        if (!MessageDigest.isEqual(reader.readBytes(), expectedToken.getBytes(StandardCharsets.UTF_8))) {
-            throw new AustralisException(AustralisException.Code.UNAUTHORIZED, "the token is not valid");
+        if (name.chars().anyMatch(Character::isISOControl)) {
+            throw AustralisException.invalid("the name in the handshake has a control character");
         }
-        return new Handshake(name, expectedToken, reader.readEnum(TrafficClass.values()));
+        return new Handshake(
+                name, reader.readString(), reader.readEnum(TrafficClass.values()), reader.readEnum(PeerKind.values()));
+    }
+
+    /** Checks the claim against the token or against {@code certifiedName}, the name in the connection's certificate. */
+    Principal authenticate(Authenticator authenticator, ClusterConfig config, String certifiedName) {
+        if (peerKind == PeerKind.CLIENT) {
+            Principal principal = authenticator.authenticateClient(token);
+            if (config.hasNode(name)) {
+                throw principal.createForbiddenError("using the name of node " + name);
+            }
+            return principal;
+        }
+        boolean isAuthentic = authenticator.requiresCertificate()
+                ? config.hasNode(name)
+                        && config.hasNode(certifiedName)
+                        && (peerKind == PeerKind.RELAYED_NODE || certifiedName.equals(name))
+                : authenticator.isNodeToken(token);
+        if (!isAuthentic) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAUTHORIZED,
+                    "the peer has no valid certificate or node token for node '" + name + "'");
+        }
+        return Principal.ofNode(name);
+    }
+
+    /** Returns the handshake that a relay forwards for a peer that it knows as {@code peerName} and {@code principal}. */
+    Handshake createRelayed(String peerName, Principal principal) {
+        boolean isNode = principal.role() == Role.NODE;
+        return new Handshake(peerName, token, trafficClass, isNode ? PeerKind.RELAYED_NODE : PeerKind.CLIENT);
     }
 
     @Override

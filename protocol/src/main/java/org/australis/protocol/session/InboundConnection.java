@@ -4,7 +4,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,15 +16,15 @@ final class InboundConnection implements Transport.Handler {
 
     private final SessionMessenger messenger;
     private final Transport.Connection connection;
-    private final String token;
+
     private final Scheduler.Timer handshakeTimer;
     private @Nullable Link link;
     private boolean refused;
 
-    InboundConnection(SessionMessenger messenger, Transport.Connection connection, String token) {
+    InboundConnection(SessionMessenger messenger, Transport.Connection connection) {
         this.messenger = messenger;
         this.connection = connection;
-        this.token = token;
+        connection.limitFirstFrame(Handshake.MAX_BYTES);
         handshakeTimer = messenger.getScheduler().schedule(HANDSHAKE_TIMEOUT_NANOS, connection::close);
     }
 
@@ -50,9 +50,10 @@ final class InboundConnection implements Transport.Handler {
 
     private void authenticate(byte[] frame) {
         try {
-            Handshake handshake = Handshake.authenticate(frame, token);
+            Handshake handshake = Handshake.decode(frame);
+            Principal principal = messenger.authenticatePeer(handshake, connection);
             handshakeTimer.cancel();
-            link = new Link(messenger, connection, handshake.name(), handshake.trafficClass(), null);
+            link = new Link(messenger, connection, handshake.name(), principal, handshake.trafficClass(), null);
             messenger.addLink(link);
         } catch (AustralisException exception) {
             LOGGER.warn("Refusing a connection: {}", exception.getMessage());
@@ -63,11 +64,7 @@ final class InboundConnection implements Transport.Handler {
             }
             // Closing with unread input would reset the connection and could discard the refusal, so the peer or the
             // handshake timer closes it.
-            WireWriter refusal = new WireWriter();
-            refusal.writeByte(FrameWriter.REFUSAL_FRAME);
-            refusal.writeEnum(exception.code());
-            refusal.writeString(String.valueOf(exception.getMessage()));
-            connection.send(refusal.toByteArray());
+            connection.send(FrameWriter.encodeRefusal(exception));
         }
     }
 }

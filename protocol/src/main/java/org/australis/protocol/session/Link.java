@@ -12,6 +12,8 @@ import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +32,12 @@ final class Link {
     /** Four missed heartbeats of a LIVE connection. */
     private static final long STALL_NANOS = 400 * Timestamps.MILLISECOND;
 
+    static final int MAX_CLIENT_SESSION_COUNT = 4096;
+
     private final SessionMessenger messenger;
     private final Transport.Connection connection;
     private final String peerName;
+    private final Principal principal;
     private final @Nullable Dialer dialer;
     private final long heartbeatIdleNanos;
     private final PeerClock peerClock = new PeerClock();
@@ -53,11 +58,13 @@ final class Link {
             SessionMessenger messenger,
             Transport.Connection connection,
             String peerName,
+            Principal principal,
             TrafficClass trafficClass,
             @Nullable Dialer dialer) {
         this.messenger = messenger;
         this.connection = connection;
         this.peerName = peerName;
+        this.principal = principal;
         this.dialer = dialer;
         heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
         writer = new FrameWriter(connection, messenger.getClock(), peerClock);
@@ -69,6 +76,10 @@ final class Link {
 
     String getPeerName() {
         return peerName;
+    }
+
+    Principal getPrincipal() {
+        return principal;
     }
 
     PeerClock getPeerClock() {
@@ -176,6 +187,16 @@ final class Link {
         wakeBlockedSessions();
     }
 
+    /** Sends {@code cause} to the dialer and closes the connection. */
+    void refusePeer(AustralisException cause) {
+        if (!closed) {
+            LOGGER.warn("Closing the connection with {}, which is {}: {}", peerName, principal, cause.getMessage());
+            writer.sendFrame();
+            connection.send(FrameWriter.encodeRefusal(cause));
+            close("the peer was refused");
+        }
+    }
+
     void close(String cause) {
         if (closed) {
             return;
@@ -259,6 +280,16 @@ final class Link {
     }
 
     private void acceptSession(long sessionId, Service service) {
+        if (!principal.role().hasPermission(service.getPermission())) {
+            refusePeer(principal.createForbiddenError("service " + service));
+            return;
+        }
+        if (principal.role() != Role.NODE && sessions.size() >= MAX_CLIENT_SESSION_COUNT) {
+            refusePeer(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a client's connection has at most " + MAX_CLIENT_SESSION_COUNT + " sessions"));
+            return;
+        }
         Function<Session, SessionHandler> acceptor = messenger.findAcceptor(service);
         if (acceptor == null) {
             closeSession(sessionId);

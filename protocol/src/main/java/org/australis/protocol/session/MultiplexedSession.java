@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,7 @@ final class MultiplexedSession implements Session {
     private @Nullable SessionHandler handler;
     private @Nullable Link link;
     private PeerClock peerClock = new PeerClock();
+    private Principal principal = Principal.ANONYMOUS;
     private long sessionId;
     private boolean closed;
 
@@ -34,6 +36,11 @@ final class MultiplexedSession implements Session {
     @Override
     public String getPeerName() {
         return peerName;
+    }
+
+    @Override
+    public Principal getPrincipal() {
+        return principal;
     }
 
     @Override
@@ -103,6 +110,7 @@ final class MultiplexedSession implements Session {
         this.link = link;
         this.sessionId = sessionId;
         peerClock = link.getPeerClock();
+        principal = link.getPrincipal();
     }
 
     void accept(Function<Session, SessionHandler> acceptor) {

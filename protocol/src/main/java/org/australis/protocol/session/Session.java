@@ -2,6 +2,7 @@ package org.australis.protocol.session;
 
 import java.util.function.Consumer;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Principal;
 
 /**
  * An ordered, reliable message channel to one peer. Between {@code onOpen} and {@code onClose}, the peer receives a
@@ -12,6 +13,9 @@ public interface Session {
 
     /** Returns the name of the node or client at the other end. */
     String getPeerName();
+
+    /** Returns who the peer has authenticated as. */
+    Principal getPrincipal();
 
     boolean isOpen();
 

@@ -14,8 +14,8 @@ public interface SessionHandler {
     default void onWritable(Session session) {}
 
     /**
-     * On the connecting side, the node refused the token (UNAUTHORIZED) or the protocol version (INVALID). If the session
-     * was open, {@code onClose} follows. It keeps retrying until it is closed.
+     * On the connecting side, the node refused the credential, the service or the protocol version, or failed
+     * verification. If the session was open, {@code onClose} follows. It keeps retrying until it is closed.
      */
     default void onRefusal(Session session, AustralisException cause) {}
 

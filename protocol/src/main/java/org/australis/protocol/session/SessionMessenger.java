@@ -15,6 +15,8 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Authenticator;
+import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
@@ -32,6 +34,7 @@ public final class SessionMessenger implements Messenger {
     private final RelaySelector relaySelector;
     private final Environment environment;
     private final String token;
+    private final Authenticator authenticator;
     private final Consumer<Throwable> failureListener;
     private final Map<Service, Function<Session, SessionHandler>> acceptors = new EnumMap<>(Service.class);
     private final Map<DialerKey, Dialer> dialers = new LinkedHashMap<>();
@@ -39,6 +42,7 @@ public final class SessionMessenger implements Messenger {
     private final ArrayDeque<Link> linksToFlush = new ArrayDeque<>();
     private @Nullable WireWriter spareBuffer;
     private boolean tickScheduled;
+    private Handshake.PeerKind peerKind = Handshake.PeerKind.CLIENT;
 
     /** See {@code Endpoints.create} for the parameters. */
     public SessionMessenger(
@@ -47,10 +51,12 @@ public final class SessionMessenger implements Messenger {
             ClusterConfig config,
             Environment environment,
             String token,
+            Authenticator authenticator,
             Consumer<Throwable> failureListener) {
         this.name = name;
         this.environment = environment;
         this.token = token;
+        this.authenticator = authenticator;
         this.failureListener = failureListener;
         this.config = config;
         relaySelector = new RelaySelector(
@@ -59,6 +65,8 @@ public final class SessionMessenger implements Messenger {
 
     /** Starts accepting connections from other processes, and relaying theirs. */
     public void acceptConnections() {
+        peerKind = Handshake.PeerKind.NODE;
+        authenticator.addRevocationListener(this::closeRevokedLinks);
         environment.transport().listen(this::acceptConnection);
         listen(Service.RELAY, session -> new TunnelForwarder(environment.transport(), config));
     }
@@ -104,7 +112,12 @@ public final class SessionMessenger implements Messenger {
     }
 
     Handshake createHandshake(TrafficClass trafficClass) {
-        return new Handshake(name, token, trafficClass);
+        return new Handshake(name, token, trafficClass, peerKind);
+    }
+
+    Principal authenticatePeer(Handshake handshake, Transport.Connection connection) {
+        return handshake.authenticate(
+                authenticator, config, connection instanceof LoopbackConnection ? name : connection.getCertifiedName());
     }
 
     @Nullable
@@ -169,7 +182,15 @@ public final class SessionMessenger implements Messenger {
     }
 
     private Transport.Handler acceptConnection(Transport.Connection connection) {
-        return new InboundConnection(this, connection, token);
+        return new InboundConnection(this, connection);
+    }
+
+    private void closeRevokedLinks() {
+        linksByPeer.values().stream()
+                .flatMap(List::stream)
+                .filter(link -> authenticator.isRevoked(link.getPrincipal()))
+                .toList()
+                .forEach(link -> link.refusePeer(Authenticator.createInvalidTokenError()));
     }
 
     private void flushLinks() {

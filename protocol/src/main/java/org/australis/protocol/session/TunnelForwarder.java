@@ -6,14 +6,16 @@ import org.australis.core.wire.WireReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relay's end of a {@link Tunnel}. It copies frames without reading them, so authentication, heartbeats and credit
- * are end to end, and that credit also bounds what the relay buffers.
+ * The relay's end of a {@link Tunnel}. The target sees the relay's certificate, so the relay overwrites the
+ * identity in the handshake with the one that it has authenticated. It copies all other frames without reading them, so
+ * heartbeats and credit are end to end, and that credit also bounds what the relay buffers.
  */
 final class TunnelForwarder implements SessionHandler {
     private final Transport transport;
     private final ClusterConfig config;
     private Transport.@Nullable Connection target;
     private boolean connected;
+    private boolean handshakeForwarded;
 
     TunnelForwarder(Transport transport, ClusterConfig config) {
         this.transport = transport;
@@ -25,7 +27,14 @@ final class TunnelForwarder implements SessionHandler {
         if (target == null) {
             target = transport.connect(config.getNode(message.readString()).name(), new TargetHandler(session));
         } else if (connected && message.remaining() <= Transport.MAX_FRAME_BYTES) {
-            target.send(message.readRaw(message.remaining()));
+            byte[] frame = message.readRaw(message.remaining());
+            if (!handshakeForwarded) {
+                frame = Handshake.decode(frame)
+                        .createRelayed(session.getPeerName(), session.getPrincipal())
+                        .encode();
+                handshakeForwarded = true;
+            }
+            target.send(frame);
         } else {
             throw message.createError("a tunnelled frame is too large or precedes the connection");
         }

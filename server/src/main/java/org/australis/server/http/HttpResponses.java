@@ -37,6 +37,7 @@ public final class HttpResponses {
         HttpResponseStatus status = switch (error.code()) {
             case INVALID -> HttpResponseStatus.BAD_REQUEST;
             case UNAUTHORIZED -> HttpResponseStatus.UNAUTHORIZED;
+            case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case CONFLICT -> HttpResponseStatus.CONFLICT;
             case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;

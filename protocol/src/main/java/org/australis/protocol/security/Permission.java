@@ -1,0 +1,14 @@
+package org.australis.protocol.security;
+
+/** What a service, RPC method or HTTP endpoint requires of its caller. */
+public enum Permission {
+    /** No credential. */
+    PUBLIC,
+    /** Reading the status of the cluster, which holds no rows. */
+    STATUS,
+    READ,
+    INGEST,
+    ADMIN,
+    /** The traffic between nodes, which no token permits. */
+    INTERNAL
+}

@@ -1,0 +1,27 @@
+package org.australis.protocol.security;
+
+import java.util.Locale;
+
+/** A fixed set of permissions. */
+public enum Role {
+    ANONYMOUS,
+    READ,
+    INGEST,
+    ADMIN,
+    NODE;
+
+    public boolean hasPermission(Permission permission) {
+        return switch (permission) {
+            case PUBLIC -> true;
+            case STATUS -> this != ANONYMOUS;
+            case READ -> this == READ || hasPermission(Permission.ADMIN);
+            case INGEST -> this == INGEST || hasPermission(Permission.ADMIN);
+            case ADMIN -> this == ADMIN || this == NODE;
+            case INTERNAL -> this == NODE;
+        };
+    }
+
+    public String formatName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
