@@ -20,6 +20,17 @@ public final class Directories {
         }
     }
 
+    /** Creates the private directory {@code prefix-UID} in a shared {@code parent}. Throws unless the owner of {@code ownFile} owns it. */
+    static Path createUserDirectory(Path parent, String prefix, Path ownFile) throws IOException {
+        Object userId = Files.getAttribute(ownFile, "unix:uid");
+        Path directory = parent.resolve(prefix + "-" + userId);
+        createPrivate(directory);
+        if (!userId.equals(Files.getAttribute(directory, "unix:uid", LinkOption.NOFOLLOW_LINKS))) {
+            throw new IOException(directory + " is not owned by user " + userId);
+        }
+        return directory;
+    }
+
     /** Deletes a file or a directory tree, if it exists. Symbolic links are not followed. */
     public static void deleteRecursively(Path path) {
         try {

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.BootMemory;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 
@@ -27,7 +28,11 @@ public final class ProcessEnvironment implements AutoCloseable {
     private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
 
     private ProcessEnvironment(
-            ClusterConfig config, TcpTransport.Identity identity, Path dataDirectory, Runnable releaseDirectory) {
+            ClusterConfig config,
+            TcpTransport.Identity identity,
+            Path dataDirectory,
+            BootMemory bootMemory,
+            Runnable releaseDirectory) {
         Clock clock = new SystemClock();
         loop = new NettyEventLoop(identity.name(), clock);
         FileStorage storage = new FileStorage(dataDirectory, loop, identity.name());
@@ -36,6 +41,7 @@ public final class ProcessEnvironment implements AutoCloseable {
                 loop,
                 new TcpTransport(loop, config, identity),
                 storage,
+                bootMemory,
                 new SplittableRandom(new SecureRandom().nextLong()));
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);
@@ -50,7 +56,12 @@ public final class ProcessEnvironment implements AutoCloseable {
         var identity =
                 new TcpTransport.Identity(nodeName, config.getNode(nodeName).region(), true);
         DirectoryLock lock = DirectoryLock.acquire(dataDirectory);
-        return new ProcessEnvironment(config, identity, dataDirectory, lock::close);
+        return new ProcessEnvironment(
+                config,
+                identity,
+                dataDirectory,
+                TmpfsBootMemory.open(TmpfsBootMemory.DEFAULT_MOUNT, dataDirectory),
+                lock::close);
     }
 
     /** Starts a client's loop. Its storage is a temporary directory, which is created on first use and deleted on close. */
@@ -62,7 +73,8 @@ public final class ProcessEnvironment implements AutoCloseable {
         }
         Path directory = Path.of(System.getProperty("java.io.tmpdir"), "australis-" + UUID.randomUUID());
         var identity = new TcpTransport.Identity(clientName, region, false);
-        return new ProcessEnvironment(config, identity, directory, () -> Directories.deleteRecursively(directory));
+        return new ProcessEnvironment(
+                config, identity, directory, BootMemory.NONE, () -> Directories.deleteRecursively(directory));
     }
 
     public Environment getEnvironment() {

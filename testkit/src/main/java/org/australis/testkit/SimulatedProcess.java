@@ -3,6 +3,7 @@ package org.australis.testkit;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.australis.core.io.BootMemory;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
@@ -20,6 +21,7 @@ public final class SimulatedProcess {
     private @Nullable Run run;
     private boolean poweredOn = true;
     private long wallClockOffset;
+    private byte @Nullable [] bootMemoryValue;
 
     private record Run(Environment environment, SimulatedScheduler scheduler, SimulatedTransport transport) {}
 
@@ -76,7 +78,8 @@ public final class SimulatedProcess {
         SimulatedScheduler scheduler = new SimulatedScheduler(name, events, random.split());
         SimulatedTransport transport = new SimulatedTransport(this, scheduler, network, events);
         Clock clock = new ProcessClock(random.nextLong(1_000_000 * Timestamps.SECOND));
-        Environment environment = new Environment(clock, scheduler, transport, disk.mount(scheduler), random.split());
+        Environment environment = new Environment(
+                clock, scheduler, transport, disk.mount(scheduler), new MachineMemory(), random.split());
         run = new Run(environment, scheduler, transport);
         network.retransmitStalledFrames();
         main.accept(environment);
@@ -98,6 +101,7 @@ public final class SimulatedProcess {
             run = null;
         }
         poweredOn = false;
+        bootMemoryValue = null;
         disk.losePower();
     }
 
@@ -139,6 +143,18 @@ public final class SimulatedProcess {
 
     private Run requireRun() {
         return Objects.requireNonNull(run, () -> "process '" + name + "' is not running");
+    }
+
+    private final class MachineMemory implements BootMemory {
+        @Override
+        public byte @Nullable [] read() {
+            return bootMemoryValue;
+        }
+
+        @Override
+        public void write(byte[] value) {
+            bootMemoryValue = value;
+        }
     }
 
     private final class ProcessClock implements Clock {

@@ -6,6 +6,7 @@ import org.australis.cluster.ingest.admission.Sequencer;
 import org.australis.cluster.ingest.admission.SourceGateway;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.replication.EpochGuard;
 import org.australis.cluster.ingest.replication.Member;
 import org.australis.cluster.ingest.replication.Primary;
 import org.australis.cluster.ingest.store.PartitionStore;
@@ -46,6 +47,7 @@ final class HostedPartition implements Member.Listener {
             Endpoint endpoint,
             Catalog catalog,
             RegionTopology topology,
+            EpochGuard epochGuard,
             TableDefinition table,
             PartitionEntry entry,
             String directory,
@@ -54,7 +56,7 @@ final class HostedPartition implements Member.Listener {
         String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
         retentionNanos = retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
         store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
-        member = new Member(endpoint, catalog, topology, store, directory, entry, this);
+        member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
         sequencer = new Sequencer(member);
         gateway = new SourceGateway(member, sequencer);
         coordinator = new StreamCoordinator(member);

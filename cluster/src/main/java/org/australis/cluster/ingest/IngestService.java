@@ -11,6 +11,7 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.admission.SourceAcceptor;
 import org.australis.cluster.ingest.admission.SourceGateway;
+import org.australis.cluster.ingest.replication.EpochGuard;
 import org.australis.cluster.ingest.replication.Member;
 import org.australis.cluster.ingest.replication.PeerAcceptor;
 import org.australis.cluster.ingest.replication.Probes;
@@ -42,6 +43,7 @@ public final class IngestService implements LocalPartitions {
     private final Catalog catalog;
     private final RegionTopology topology;
     private final long maxChunkBytes;
+    private final EpochGuard epochGuard;
     private final CopyDirectories directories;
     private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
     /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
@@ -60,6 +62,7 @@ public final class IngestService implements LocalPartitions {
         this.catalog = catalog;
         this.topology = topology;
         this.maxChunkBytes = maxChunkBytes;
+        epochGuard = new EpochGuard(endpoint.environment(), catalog);
         directories = new CopyDirectories(endpoint.environment());
     }
 
@@ -86,6 +89,7 @@ public final class IngestService implements LocalPartitions {
         });
         catalog.addListener(this::learnEntries);
         learnEntries(catalog.getSnapshot());
+        epochGuard.fetchEpochs();
     }
 
     @Override
@@ -137,6 +141,7 @@ public final class IngestService implements LocalPartitions {
                             endpoint,
                             catalog,
                             topology,
+                            epochGuard,
                             table,
                             entry,
                             directories.selectDirectory(entry),

@@ -23,6 +23,7 @@ import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schedules that lose acknowledged rows under a weaker protocol. Members 0 and 1 are at home, and 2 is remote. */
@@ -143,8 +144,9 @@ class IngestDurabilityTest {
         assertThat(cluster.listPrimaries()).hasSize(1);
     }
 
-    @Test
-    void sealedMemberWithAnEmptyDiskDoesNotReviveTheOldEpoch() {
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void sealedMemberWithAnEmptyOrOldDiskDoesNotReviveTheOldEpoch(boolean rolledBack, boolean rebooted) {
         TestSite site = cluster.startSite();
         List<String> oldSide =
                 List.of(cluster.getMember(0).getName(), cluster.getMember(2).getName());
@@ -152,7 +154,10 @@ class IngestDurabilityTest {
         PartitionEntry oldEntry = cluster.getEntry();
         cluster.freezeCatalogCopy(sealedMember.getName());
         cluster.network.isolate(oldSide.toArray(String[]::new));
-        world.runFor(6 * SECOND);
+        // This image has every committed entry of epoch 1, and no trace of the takeover.
+        world.runFor(500 * MILLISECOND);
+        SimulatedDisk image = sealedMember.getDisk().copy();
+        world.runFor(5500 * MILLISECOND);
         assertThat(cluster.getEntry().epoch()).isEqualTo(2);
         long oldFrontier = cluster.getCommittedFrontier(oldSide.getFirst());
 
@@ -160,7 +165,14 @@ class IngestDurabilityTest {
         TestSite rival = new TestSite(cluster, 0, HOME, 1);
         cluster.network.heal();
         cluster.network.isolate(oldSide.get(0), oldSide.get(1), sealedMember.getName(), rival.endpoint.name());
-        sealedMember.eraseDisk();
+        if (rebooted) {
+            sealedMember.powerOff();
+        }
+        if (rolledBack) {
+            sealedMember.restoreDisk(image);
+        } else {
+            sealedMember.eraseDisk();
+        }
         sealedMember.restart();
         rival.start();
         world.runFor(10 * SECOND);

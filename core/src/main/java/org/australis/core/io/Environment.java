@@ -4,4 +4,9 @@ import java.util.random.RandomGenerator;
 
 /** Everything that one node or client can do to the outside world. */
 public record Environment(
-        Clock clock, Scheduler scheduler, Transport transport, Storage storage, RandomGenerator random) {}
+        Clock clock,
+        Scheduler scheduler,
+        Transport transport,
+        Storage storage,
+        BootMemory bootMemory,
+        RandomGenerator random) {}

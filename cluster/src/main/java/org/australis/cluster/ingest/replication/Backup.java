@@ -94,7 +94,7 @@ final class Backup {
         long index = store.getLog().getSyncedIndex();
         boolean installing = store.getLog().getRetainedFrom() > lead.consumerFloor()
                 && replica.endpoint.monotonicNanos() < installDeadlineNanos;
-        if (following && !closed && index > acknowledgedIndex && !installing && !replica.isConfirmationNeeded()) {
+        if (following && !closed && index > acknowledgedIndex && !installing && replica.isEligible()) {
             acknowledgedIndex = index;
             session.send(new PeerMessage.Acknowledge(lead.round(), index)::write);
         }

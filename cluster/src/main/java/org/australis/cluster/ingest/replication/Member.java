@@ -44,6 +44,7 @@ public final class Member {
     private final PeerGroup peers;
     private final SetChanger setChanger;
     private final Election election;
+    private final EpochSurvey epochSurvey;
     private final HistoryCopier historyCopier;
     private @Nullable Primary primary;
     private @Nullable Backup backup;
@@ -57,16 +58,18 @@ public final class Member {
             Endpoint endpoint,
             Catalog catalog,
             RegionTopology topology,
+            EpochGuard epochGuard,
             PartitionStore store,
             String directory,
             PartitionEntry entry,
             Listener listener) {
         this.listener = listener;
-        replica = new Replica(endpoint, catalog, topology, store, directory, entry, new RoleSwitch());
+        replica = new Replica(endpoint, catalog, topology, epochGuard, store, directory, entry, new RoleSwitch());
         peers = new PeerGroup(replica);
         setChanger = new SetChanger(
                 replica, peers, member -> primary == null ? 0 : primary.getAcknowledgementDelayNanos(member));
         election = new Election(replica, setChanger);
+        epochSurvey = new EpochSurvey(replica);
         historyCopier = new HistoryCopier(replica, directory);
         peers.updatePeers();
     }
@@ -169,6 +172,7 @@ public final class Member {
         }
         peers.sendHeartbeats(isHistoryComplete());
         historyCopier.poll();
+        epochSurvey.poll();
         if (replica.isConfirmationNeeded()) {
             setChanger.confirmEpoch(() -> {
                 replica.setConfirmationNeeded(false);

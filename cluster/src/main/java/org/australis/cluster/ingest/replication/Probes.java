@@ -35,7 +35,7 @@ public final class Probes {
      * A response.
      *
      * @param trusted whether the node's log is known to hold every entry for which it has counted
-     * @param eligible false while the node has lost committed entries and has not heard from the catalog since
+     * @param eligible false while the node may have forgotten a later epoch
      * @param hasPrimary whether the node is the primary or hears from one
      * @param hasDemand whether sources or an operator are waiting at the node
      */

@@ -55,16 +55,19 @@ final class Replica {
     /** Distinguishes this process from earlier ones, whose acknowledgements may have been lost with a disk. */
     final long incarnation;
 
+    private final EpochGuard epochGuard;
     private final SnapshotFile file;
     private Membership membership;
     private DiskSpace diskSpace = DiskSpace.AMPLE;
     private boolean trusted;
+    private boolean surveyComplete;
     private long demandExpiryNanos = Long.MIN_VALUE;
 
     Replica(
             Endpoint endpoint,
             Catalog catalog,
             RegionTopology topology,
+            EpochGuard epochGuard,
             PartitionStore store,
             String directory,
             PartitionEntry entry,
@@ -72,6 +75,7 @@ final class Replica {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.topology = topology;
+        this.epochGuard = epochGuard;
         this.store = store;
         this.owner = owner;
         incarnation = endpoint.environment().random().nextLong();
@@ -82,9 +86,7 @@ final class Replica {
         membership = stored == null
                 ? new Membership(entry, last.term(), last.index() > 0)
                 : Json.decode(stored, Membership.class);
-        if (entry.supersedes(membership.entry())) {
-            setEntry(entry);
-        }
+        setEntry(entry.supersedes(membership.entry()) ? entry : membership.entry());
     }
 
     PartitionEntry getEntry() {
@@ -92,6 +94,7 @@ final class Replica {
     }
 
     void setEntry(PartitionEntry entry) {
+        epochGuard.recordEpoch(entry);
         membership = new Membership(entry, membership.promisedTerm(), membership.confirmationNeeded());
     }
 
@@ -105,6 +108,20 @@ final class Replica {
 
     boolean isConfirmationNeeded() {
         return membership.confirmationNeeded();
+    }
+
+    /** Returns whether this copy may lead or acknowledge: it cannot have forgotten a later epoch. */
+    boolean isEligible() {
+        return !isConfirmationNeeded() && isEpochConfirmed();
+    }
+
+    /** Returns whether the boot memory, the catalog or all other nodes have confirmed the epoch since the start. */
+    boolean isEpochConfirmed() {
+        return surveyComplete || epochGuard.isLatestKnown(getEntry());
+    }
+
+    void markSurveyComplete() {
+        surveyComplete = true;
     }
 
     void setConfirmationNeeded(boolean needed) {
@@ -165,7 +182,7 @@ final class Replica {
                 store.getLogged().getLastPosition(),
                 getPromisedTerm(),
                 trusted,
-                !isConfirmationNeeded(),
+                isEligible(),
                 hasPrimary,
                 hasDemand(),
                 isDiskFull());

@@ -1,0 +1,39 @@
+package org.australis.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.australis.core.io.BootMemory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TmpfsBootMemoryTest {
+    @TempDir
+    Path mount;
+
+    @TempDir
+    Path disk;
+
+    @Test
+    void keepsOneValuePerDataDirectoryUntilThatIsDeleted() throws IOException {
+        Path first = Files.createDirectory(disk.resolve("first"));
+        Path second = Files.createDirectory(disk.resolve("second"));
+        TmpfsBootMemory.open(mount, first).write(new byte[] {1});
+        TmpfsBootMemory.open(mount, first).write(new byte[] {2});
+
+        assertThat(TmpfsBootMemory.open(mount, second).read()).isNull();
+        assertThat(TmpfsBootMemory.open(mount, first).read()).containsExactly(2);
+
+        Files.delete(first);
+        TmpfsBootMemory.open(mount, second);
+        assertThat(TmpfsBootMemory.open(mount, Files.createDirectory(first)).read())
+                .isNull();
+    }
+
+    @Test
+    void keepsNothingWithoutTheMount() {
+        assertThat(TmpfsBootMemory.open(mount.resolve("absent"), disk)).isSameAs(BootMemory.NONE);
+    }
+}
