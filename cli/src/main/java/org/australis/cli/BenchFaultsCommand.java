@@ -1,7 +1,9 @@
 package org.australis.cli;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +32,9 @@ import picocli.CommandLine.Spec;
                 + " each promise. It exits with 1 if one is broken.",
         sortOptions = false)
 final class BenchFaultsCommand implements Callable<Integer> {
+    /** Without this target ZGC lets garbage fill a quarter of the memory, which the nodes share. It is not a limit. */
+    private static final long SOFT_MAX_HEAP_BYTES = 4L << 30;
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -85,6 +90,11 @@ final class BenchFaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .setVMOption(
+                        "SoftMaxHeapSize",
+                        Long.toString(Math.min(
+                                SOFT_MAX_HEAP_BYTES, Runtime.getRuntime().maxMemory())));
         FaultRunOptions options = new FaultRunOptions(
                 processOptions.createClusterOptions(regionCount, nodesPerRegion, WanProfile.RING),
                 seed,

@@ -23,16 +23,22 @@ record Fault(
         return new Fault(kind, nodes, firstRegions, secondRegions, newStart, newEnd);
     }
 
-    /** Returns whether traffic between two regions is dropped in at least one direction. */
+    /** Returns whether traffic between two regions is dropped in at least one direction, and cannot be relayed. */
     boolean separatesRegions(String first, String second) {
+        if (kind == FaultKind.PARTIAL_SPLIT) {
+            return false;
+        }
         return (firstRegions.contains(first) && secondRegions.contains(second))
                 || (firstRegions.contains(second) && secondRegions.contains(first));
     }
 
     @Override
     public String toString() {
-        return kind + (nodes.isEmpty() ? "" : " " + nodes)
-                + (firstRegions.isEmpty() ? "" : " " + firstRegions + " | " + secondRegions) + " from "
+        return kind + (nodes.isEmpty() || kind == FaultKind.KILL_ALL ? "" : " " + nodes)
+                + (firstRegions.isEmpty()
+                        ? ""
+                        : " " + firstRegions + " | " + (secondRegions.size() > 1 ? "others" : secondRegions))
+                + " from "
                 + Workload.formatElapsed(start) + (end == NOT_ENDED ? "" : " to " + Workload.formatElapsed(end));
     }
 }

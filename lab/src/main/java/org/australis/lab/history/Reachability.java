@@ -25,7 +25,7 @@ final class Reachability {
     }
 
     /**
-     * Returns whether direct two-way links lead from all these sites through a live replica of each fragment to the
+     * Returns whether two-way links lead from all these sites through a live replica of each fragment to the
      * subscriber. Any stage may read the table, so each replica on the path needs a link to the sites.
      */
     boolean isReachable(long siteMask, int faultIndex) {

@@ -23,7 +23,8 @@ final class TimingChecker {
     /** How much was checked, and the worst durations. */
     record Result(long requiredRowCount, long maxLatency, long maxCorrectionTime) {}
 
-    private record StateChange(long elapsed, String state, String cause) {}
+    /** {@code stableLag} is how long the input after the stable frontier had been waiting at the change. */
+    private record StateChange(long elapsed, String state, long stableLag, String cause) {}
 
     private final History history;
     private final SubscriberLog subscriber;
@@ -31,10 +32,11 @@ final class TimingChecker {
     private final FreshnessChecker freshnessChecker;
     private final Consumer<Violation> violationListener;
     private final List<StateChange> stateChanges =
-            new ArrayList<>(List.of(new StateChange(Long.MIN_VALUE, "stable", "the start")));
+            new ArrayList<>(List.of(new StateChange(Long.MIN_VALUE, "stable", 0, "the start")));
     /** For each corrected fault, the time from its end until the stable output covered it. */
     private final List<Long> correctionTimes = new ArrayList<>();
 
+    private long stableFrontier = Workload.START_TIME;
     private long lastEventTime;
     private int checkedFaultCount;
 
@@ -62,12 +64,15 @@ final class TimingChecker {
                     "no event from " + Workload.formatElapsed(lastEventTime) + " until " + event);
         }
         lastEventTime = Math.max(lastEventTime, event.elapsed());
+        checkStableStatus(event);
         String state = stateChanges.getLast().state();
         if (event.type() == Observation.Type.STATUS && !event.state().equals(state)) {
-            stateChanges.add(new StateChange(event.elapsed(), event.state(), event.toString()));
+            stateChanges.add(
+                    new StateChange(event.elapsed(), event.state(), computeStableLag(event), event.toString()));
         } else if (event.type() == Observation.Type.TENTATIVE && state.equals("stable")) {
-            stateChanges.add(new StateChange(event.elapsed(), "tentative", event.toString()));
+            stateChanges.add(new StateChange(event.elapsed(), "tentative", computeStableLag(event), event.toString()));
         } else if (event.type() == Observation.Type.STABLE) {
+            stableFrontier = Math.max(stableFrontier, event.to());
             List<Fault> faults = history.listFaults();
             for (Fault fault : faults.subList(correctionTimes.size(), faults.size())) {
                 if (fault.end() != Fault.NOT_ENDED && event.to() >= Workload.START_TIME + fault.end()) {
@@ -75,6 +80,27 @@ final class TimingChecker {
                 }
             }
         }
+    }
+
+    /** A frontier may rest at the start of a window, so it can be one lookback behind the input that is due. */
+    private void checkStableStatus(Observation event) {
+        if (event.type() == Observation.Type.STATUS
+                && event.state().equals("stable")
+                && stableFrontier >= Workload.START_TIME + history.getWarmupEnd()
+                && computeStableLag(event) > CheckedQuery.MAX_DELAY + CheckedQuery.LOOKBACK) {
+            addViolation(
+                    Promise.STATUS,
+                    event.elapsed() - CheckedQuery.MAX_DELAY,
+                    event.elapsed(),
+                    event + ", although the stable output stops at " + Workload.formatTime(stableFrontier));
+        }
+    }
+
+    private long computeStableLag(Observation event) {
+        InputLog input = history.getInput();
+        return stableFrontier >= input.getBoundary() - CheckedQuery.LOOKBACK
+                ? 0
+                : event.elapsed() - input.getSendTime(stableFrontier);
     }
 
     /** All events and faults before the elapsed time {@code horizon} must have been recorded. */
@@ -132,13 +158,21 @@ final class TimingChecker {
                 .count();
         // The first input that the fault withholds is sent up to one tick after its start.
         long deadline = fault.start() + Workload.TICK_DURATION + CheckedQuery.MAX_DELAY;
+        if (sites.stream().anyMatch(site -> reachability.isReachable(1L << site, faultIndex))) {
+            requireState(
+                    Promise.STATUS,
+                    deadline,
+                    fault.end(),
+                    state -> !state.equals("stalled"),
+                    "input was reachable during " + fault);
+        }
         if (cutOffCount == sites.size() && fault.kind() != FaultKind.KILL_ALL) {
             requireState(Promise.STATUS, deadline, fault.end(), "stalled"::equals, "all input was cut off by " + fault);
         } else if (cutOffCount > 0) {
             requireState(
                     Promise.STATUS,
                     deadline,
-                    fault.end(),
+                    fault.kind() == FaultKind.KILL_ALL ? findRecoveryTime(deadline, fault.end()) : fault.end(),
                     state -> !state.equals("stable"),
                     "input was cut off by " + fault);
         } else if (fault.kind() != FaultKind.SPLIT_AND_KILL
@@ -154,6 +188,19 @@ final class TimingChecker {
                     "stable"::equals,
                     "the query reads nothing from " + fault);
         }
+    }
+
+    /**
+     * Returns the first time in {@code (from, to)} at which the state became stable with current stable output, or else
+     * {@code to}. A query's own nodes can recover before the last node of the cluster listens.
+     */
+    private long findRecoveryTime(long from, long to) {
+        return stateChanges.stream()
+                .filter(change -> change.elapsed() > from
+                        && change.state().equals("stable")
+                        && change.stableLag() <= CheckedQuery.MAX_DELAY)
+                .map(StateChange::elapsed)
+                .reduce(to, Math::min);
     }
 
     /** Requires an allowed state throughout the elapsed times {@code [from, to)}. A tentative event implies its state. */

@@ -179,6 +179,33 @@ class HistoryReportTest {
     }
 
     @Test
+    void queryMayRecoverBeforeTheLastNodeListens() {
+        fault = new Fault(FaultKind.KILL_ALL, List.of("r01-n01"), List.of(), List.of(), fault.start(), 17 * SECOND);
+        assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void stableStatusWithOldOutputIsFound() {
+        fault = new Fault(FaultKind.KILL_ALL, List.of("r01-n01"), List.of(), List.of(), fault.start(), 17 * SECOND);
+        insertStatus("stable", 12 * SECOND);
+        assertViolation(Promise.STATUS, "input was cut off by KILL_ALL");
+        assertViolation(Promise.STATUS, "the stable output stops at 5.000 s");
+    }
+
+    @Test
+    void stalledStatusWithReachableInputIsFound() {
+        insertStatus("stalled", 12 * SECOND);
+        assertViolation(Promise.STATUS, "input was reachable");
+    }
+
+    @Test
+    void partialSplitWithoutRelayIsFound() {
+        fault = new Fault(
+                FaultKind.PARTIAL_SPLIT, List.of(), List.of("r02"), List.of("r01"), fault.start(), fault.end());
+        assertViolation(Promise.FRESHNESS, "arrived after");
+    }
+
+    @Test
     void rowThatNeverArrivesIsLate() {
         editRows(Observation.Type.STABLE, List::removeFirst);
         assertViolation(Promise.FRESHNESS, "did not arrive");
@@ -240,6 +267,11 @@ class HistoryReportTest {
         long to = second == SECOND_COUNT - 1 ? Timestamps.END : Workload.START_TIME + (second + 1) * SECOND;
         return new Observation(
                 elapsed, type, from, to, rows, type == Observation.Type.TENTATIVE ? MISSING : List.of(), "");
+    }
+
+    private void insertStatus(String state, long elapsed) {
+        events.add(Observation.createNote(elapsed, Observation.Type.STATUS, state));
+        events.sort(Comparator.comparingLong(Observation::elapsed));
     }
 
     private int findIndex(Observation.Type type) {
