@@ -23,7 +23,8 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             DemoCommand.class,
             ClusterCommand.class,
-            BenchCommand.class
+            BenchCommand.class,
+            SoakCommand.class
         })
 public final class Main {
     @CommandLine.Option(

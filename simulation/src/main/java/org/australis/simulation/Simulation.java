@@ -3,6 +3,7 @@ package org.australis.simulation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,7 +11,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.australis.client.subscriber.QuerySubscription;
 import org.australis.cluster.ingest.IngestService;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
@@ -55,6 +55,8 @@ public final class Simulation {
     private final Map<String, Endpoint> subscriberEndpoints = new LinkedHashMap<>();
     private final Deque<SiteCreator> pendingSites = new ArrayDeque<>();
     private final List<SiteCreator> addedSites = new ArrayList<>();
+    private final Map<QuerySpec, Long> dropTimes = new HashMap<>();
+    private final Administrator administrator;
     private boolean closing;
 
     /** Starts a cluster with the default network. */
@@ -85,6 +87,7 @@ public final class Simulation {
         this.retentionNanos = retentionNanos;
         this.world = world;
         this.topology = topology;
+        administrator = new Administrator(this, world);
         cluster = new SimulatedCluster(
                 world,
                 topology.createConfig(),
@@ -124,6 +127,10 @@ public final class Simulation {
         return sources.get(site);
     }
 
+    public Administrator getAdministrator() {
+        return administrator;
+    }
+
     public Reference getReference() {
         return reference;
     }
@@ -143,6 +150,16 @@ public final class Simulation {
     /** Creates a query and its subscribers. */
     public void createQuery(QuerySpec query) {
         cluster.executeSql(query.formatStatement());
+        addQuery(query);
+    }
+
+    /** Notes that a query is about to be dropped, so that its output may end at any time from now on. */
+    void recordDrop(QuerySpec query) {
+        dropTimes.put(query, getEventTime());
+    }
+
+    /** Subscribes to a query that exists. */
+    void addQuery(QuerySpec query) {
         queries.add(query);
         subscriberEndpoints.values().forEach(endpoint -> subscribers.add(subscribe(endpoint, query)));
     }
@@ -185,7 +202,9 @@ public final class Simulation {
     private History finish() {
         healAll();
         addRemainingSites();
-        world.runUntil(() -> sources.stream().allMatch(SourceHistory::isStarted), COMPLETION_TIMEOUT_NANOS);
+        world.runUntil(
+                () -> administrator.isIdle() && sources.stream().allMatch(SourceHistory::isStarted),
+                COMPLETION_TIMEOUT_NANOS);
         world.runFor(Correction.BOUND_NANOS + Timestamps.SECOND);
         closing = true;
         long expiredBefore = Timestamps.subtract(getEventTime() + InputData.TICK_NANOS, retentionNanos);
@@ -212,7 +231,7 @@ public final class Simulation {
         do {
             world.runFor(InputData.TICK_NANOS);
         } while (world.getTime() < deadline
-                && (histories.stream().anyMatch(history -> history.getStableFrontier() != Timestamps.END)
+                && (histories.stream().anyMatch(history -> !history.hasEnded())
                         || sources.stream().anyMatch(source -> source.getOutstandingCount() > 0)));
     }
 
@@ -231,16 +250,18 @@ public final class Simulation {
     }
 
     private SubscriberHistory subscribe(Endpoint endpoint, QuerySpec query) {
-        SubscriberHistory history = new SubscriberHistory(world, endpoint.name(), query);
-        new QuerySubscription(endpoint, query.name(), Timestamps.BEGINNING, history);
+        SubscriberHistory history =
+                new SubscriberHistory(world, endpoint, query, () -> dropTimes.getOrDefault(query, Timestamps.END));
+        history.subscribe();
         return history;
     }
 
     private void scheduleTick() {
         world.schedule(InputData.TICK_NANOS - world.getTime() % InputData.TICK_NANOS, () -> {
             int tick = InputData.getTick(getEventTime());
-            boolean addingSite = !addedSites.stream().allMatch(SiteCreator::isFinished);
-            samples.put(tick, sampler.takeSample(tick, cluster.getCatalog(), addingSite));
+            boolean awaitsIdleSource = !addedSites.stream().allMatch(SiteCreator::isFinished)
+                    || sources.stream().anyMatch(SourceHistory::isAwaitedWhileSuspended);
+            samples.put(tick, sampler.takeSample(tick, cluster.getCatalog(), awaitsIdleSource));
             sources.forEach(source -> source.sendTick(tick - 1, closing));
             if (!closing) {
                 scheduleTick();

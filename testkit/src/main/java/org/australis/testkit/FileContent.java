@@ -90,6 +90,13 @@ final class FileContent {
         pendingSyncs.clear();
     }
 
+    void flipBit(RandomGenerator random) {
+        if (size > 0) {
+            int index = random.nextInt(size);
+            bytes[index] = (byte) (bytes[index] ^ (1 << random.nextInt(Byte.SIZE)));
+        }
+    }
+
     FileContent copy() {
         FileContent copy = new FileContent();
         copy.append(bytes, 0, size);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -62,6 +63,11 @@ public final class SimulatedDisk {
     /** Returns the sorted paths of all files. */
     public List<String> listFiles() {
         return List.copyOf(files.keySet());
+    }
+
+    /** Flips one random bit of a file, unless the file is empty. */
+    public void corruptFile(String path) {
+        Objects.requireNonNull(files.get(path)).flipBit(random);
     }
 
     /** Returns a backup of the current content. */

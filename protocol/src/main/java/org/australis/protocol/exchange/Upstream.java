@@ -5,6 +5,7 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.FeedRequest;
 import org.australis.protocol.feed.MissingInput;
@@ -16,12 +17,15 @@ import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.australis.protocol.session.TrafficClass;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A consumer's live session to one replica of a producer, and what that replica has announced. */
 final class Upstream implements SessionHandler {
     /** Time for a connection and a subscription across the longest link. */
     private static final long CONNECT_GRACE_NANOS = 700 * Timestamps.MILLISECOND;
 
+    private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
     private static final long FETCH_RETRY_NANOS = Timestamps.SECOND;
 
     private final FeedReceiver receiver;
@@ -40,6 +44,7 @@ final class Upstream implements SessionHandler {
     private int absentWeight;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
+    private @Nullable FeedId subscription;
     private Scheduler.@Nullable Timer subscriptionTimer;
 
     Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName) {
@@ -115,6 +120,9 @@ final class Upstream implements SessionHandler {
     }
 
     void send(FeedRequest request) {
+        if (request instanceof FeedRequest.Subscribe subscribe) {
+            subscription = subscribe.feed();
+        }
         session.send(request::write);
     }
 
@@ -135,7 +143,9 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onMessage(Session source, WireReader reader) {
-        switch (FeedMessage.read(reader)) {
+        FeedMessage message = FeedMessage.read(reader);
+        LOG.trace("{} from {}: {}", subscription, nodeName, message);
+        switch (message) {
             case FeedMessage.Data data -> {
                 Segment segment = data.segment();
                 hasDeliveredSegment = true;

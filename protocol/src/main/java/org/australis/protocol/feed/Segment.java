@@ -117,6 +117,7 @@ public final class Segment {
 
     @Override
     public String toString() {
-        return (isStable() ? "stable " : "tentative ") + new Span(from, to) + " with " + getRowCount() + " rows";
+        return (isStable() ? "stable " : "tentative ") + new Span(from, to) + " with " + getRowCount() + " rows"
+                + (isStable() ? "" : " without " + missing);
     }
 }

@@ -17,6 +17,7 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedNetwork;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a {@link ClusterSample} at each tick by observing the world, so that any fault script can be checked. */
 public final class ClusterSampler {
@@ -32,6 +33,7 @@ public final class ClusterSampler {
     private final Set<String> erasedProcesses = new HashSet<>();
     private final Set<List<String>> newAssignments = new HashSet<>();
     private Set<List<String>> assignments = Set.of();
+    private @Nullable ClusterSample lastSample;
     private long catalogVersion = -1;
     private int lastDisturbanceTick = -RECOVERY_TICKS;
 
@@ -40,8 +42,8 @@ public final class ClusterSampler {
         nodeNames = config.nodes().stream().map(ClusterConfig.Node::name).toList();
     }
 
-    /** {@code addingSite} says that streams may exist whose source is not sending yet, which counts as a fault. */
-    public ClusterSample takeSample(int tick, CatalogSnapshot catalog, boolean addingSite) {
+    /** {@code awaitsIdleSource} says that an active stream may have a source that is not sending, which is a fault. */
+    public ClusterSample takeSample(int tick, CatalogSnapshot catalog, boolean awaitsIdleSource) {
         List<SimulatedProcess> processes = world.listProcesses();
         Set<List<String>> blockedLinks = listBlockedLinks(tick, processes);
         Set<String> activeProcesses = new HashSet<>();
@@ -54,7 +56,7 @@ public final class ClusterSampler {
                 lastInactiveTicks.put(process.getName(), tick);
             }
         }
-        boolean faultFree = !addingSite && blockedLinks.isEmpty() && !lastInactiveTicks.containsValue(tick);
+        boolean faultFree = !awaitsIdleSource && blockedLinks.isEmpty() && !lastInactiveTicks.containsValue(tick);
         if (observeAssignments(catalog) || !faultFree) {
             lastDisturbanceTick = tick;
         } else if (tick - lastDisturbanceTick >= RECOVERY_TICKS) {
@@ -64,7 +66,7 @@ public final class ClusterSampler {
         Set<String> liveProcesses = new HashSet<>(activeProcesses);
         liveProcesses.removeAll(erasedProcesses);
         liveProcesses.removeIf(name -> tick - lastInactiveTicks.getOrDefault(name, -RECOVERY_TICKS) < RECOVERY_TICKS);
-        return new ClusterSample(
+        ClusterSample sample = new ClusterSample(
                 activeProcesses,
                 liveProcesses,
                 blockedLinks,
@@ -72,6 +74,11 @@ public final class ClusterSampler {
                 Set.copyOf(newAssignments),
                 catalog,
                 faultFree);
+        // Equal samples share one instance, which makes comparing them cheap for the invariants.
+        if (lastSample == null || !sample.equals(lastSample)) {
+            lastSample = sample;
+        }
+        return lastSample;
     }
 
     /** Returns whether the process is active and has not restarted since the last sample. */

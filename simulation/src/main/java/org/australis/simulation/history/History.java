@@ -22,14 +22,13 @@ public record History(
         List<SubscriberHistory> replays,
         SubscriberHistory audit,
         Reference reference) {
-    /** Returns whether a site had begun to send by a tick. */
+    /** Returns whether a site was sending in a tick. */
     public boolean isSending(int site, int tick) {
-        return sources.get(site).getFirstTick() <= tick;
+        return sources.get(site).isSending(tick);
     }
 
     /** Returns the result of a query over all input, from its start on. */
     public List<Row> computeExpectedRows(SubscriberHistory subscriber) {
-        return reference.computeResult(
-                subscriber.getQuery().template(), subscriber.getQueryStart(), (site, tick) -> true);
+        return reference.computeCompleteResult(subscriber.getQuery().template(), subscriber.getQueryStart());
     }
 }

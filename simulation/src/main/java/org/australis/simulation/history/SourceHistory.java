@@ -21,12 +21,14 @@ public final class SourceHistory {
     private final InputData input;
     private final Reference reference;
     private final Map<String, SourceSender> senders = new LinkedHashMap<>();
+    private final BitSet suspendedTicks = new BitSet();
     private final BitSet acknowledgedEventTicks = new BitSet();
     private final List<String> refusals = new ArrayList<>();
     private final List<Segment> segments = new ArrayList<>();
     private final BitSet outstandingIndexes = new BitSet();
     private Endpoint endpoint;
     private boolean suspended;
+    private boolean awaited = true;
     private long boundary = Timestamps.BEGINNING;
     private long start = Timestamps.END;
     private int firstTick = Integer.MAX_VALUE;
@@ -48,6 +50,25 @@ public final class SourceHistory {
     /** A suspended source has no rows and sends nothing. Its next segment also covers that time. */
     public void setSuspended(boolean isSuspended) {
         suspended = isSuspended;
+    }
+
+    /** Notes whether queries may wait for the streams. They do not while the streams are known to be paused or closed. */
+    public void setAwaited(boolean isAwaited) {
+        awaited = isAwaited;
+    }
+
+    public boolean isAwaitedWhileSuspended() {
+        return suspended && awaited;
+    }
+
+    /** Returns whether the source has started, and is neither down nor suspended. */
+    public boolean isActive() {
+        return !senders.isEmpty() && !suspended;
+    }
+
+    /** Returns whether the source had begun to send by a tick, and was not suspended in it. */
+    public boolean isSending(int tick) {
+        return firstTick <= tick && !suspendedTicks.get(tick);
     }
 
     /** Notes that the process is down. Its input accumulates until {@link #restart}. */
@@ -77,7 +98,8 @@ public final class SourceHistory {
 
     /** Sends a tick. The last one also closes the streams. */
     public void sendTick(int tick, boolean last) {
-        if (InputData.getTickStart(tick) < start || (suspended && !last)) {
+        suspendedTicks.set(tick, tick + 2, suspended);
+        if (InputData.getTickStart(tick) < start || (suspended && !(last && awaited))) {
             return;
         }
         firstTick = Math.min(firstTick, tick);

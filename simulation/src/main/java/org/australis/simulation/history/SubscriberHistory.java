@@ -2,13 +2,16 @@ package org.australis.simulation.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
+import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.workload.QuerySpec;
@@ -40,9 +43,10 @@ public final class SubscriberHistory implements QueryListener {
     }
 
     private final SimulatedWorld world;
-    private final String processName;
+    private final Endpoint endpoint;
+    private final LongSupplier dropTime;
     private final QuerySpec query;
-    private final long startTime;
+    private long startTime;
     private final List<Receipt> receipts = new ArrayList<>();
     private final SpanSet tentativeSpans = new SpanSet();
     private Schema schema = Schema.of();
@@ -50,15 +54,25 @@ public final class SubscriberHistory implements QueryListener {
     private FeedState state = FeedState.STABLE;
     private long stableFrontier = Timestamps.BEGINNING;
 
-    public SubscriberHistory(SimulatedWorld world, String processName, QuerySpec query) {
+    private boolean started;
+    private boolean dropped;
+
+    /** {@code dropTime} supplies the value of {@link #getDropTime}. */
+    public SubscriberHistory(SimulatedWorld world, Endpoint endpoint, QuerySpec query, LongSupplier dropTime) {
         this.world = world;
-        this.processName = processName;
+        this.endpoint = endpoint;
+        this.dropTime = dropTime;
         this.query = query;
+    }
+
+    public void subscribe() {
         startTime = getTime();
+        new QuerySubscription(endpoint, query.name(), Timestamps.BEGINNING, this);
     }
 
     @Override
     public void onStart(AdminMethods.QueryDescription description) {
+        started = true;
         schema = description.schema();
         queryStart = description.start();
     }
@@ -88,11 +102,30 @@ public final class SubscriberHistory implements QueryListener {
 
     @Override
     public void onFailure(AustralisException error) {
-        world.fail(new AssertionError(this + " failed: " + error.getMessage(), error));
+        if (!started && error.code() == AustralisException.Code.NOT_FOUND) {
+            // The node that answered has not yet learned of the query.
+            startTime = Timestamps.END;
+            receipts.clear();
+            endpoint.scheduler().schedule(Timestamps.SECOND / 2, this::subscribe);
+        } else if (getDropTime() != Timestamps.END
+                && String.valueOf(error.getMessage()).contains("was dropped")) {
+            dropped = true;
+        } else {
+            world.fail(new AssertionError(this + " failed: " + error.getMessage(), error));
+        }
+    }
+
+    /** Returns when the query's DROP statement was first sent, or {@code Timestamps.END}. */
+    public long getDropTime() {
+        return dropTime.getAsLong();
+    }
+
+    public boolean hasEnded() {
+        return dropped || stableFrontier == Timestamps.END;
     }
 
     public String getProcessName() {
-        return processName;
+        return endpoint.name();
     }
 
     public QuerySpec getQuery() {
@@ -143,7 +176,7 @@ public final class SubscriberHistory implements QueryListener {
 
     @Override
     public String toString() {
-        return query.name() + " at " + processName;
+        return query.name() + " at " + endpoint.name();
     }
 
     private long getTime() {

@@ -73,7 +73,9 @@ public final class Correction implements Invariant {
                 case QueryEvent.Status _ -> {}
             }
         }
-        return tentativeSpans.isEmpty() ? Optional.empty() : Optional.of("a tentative span was never undone");
+        return tentativeSpans.isEmpty() || subscriber.getDropTime() != Timestamps.END
+                ? Optional.empty()
+                : Optional.of("a tentative span was never undone");
     }
 
     private static Optional<String> findLateCorrection(History history, SubscriberHistory subscriber) {
@@ -87,6 +89,7 @@ public final class Correction implements Invariant {
             if (!entry.getValue().faultFree()) {
                 lastFaultTime = Math.max(lastFaultTime, now);
             } else if (now - lastFaultTime > BOUND_NANOS
+                    && now < subscriber.getDropTime()
                     && (cursor.getStatus().state() != FeedState.STABLE
                             || cursor.getStableFrontier()
                                     < now - subscriber.getQuery().maxDelayNanos())) {

@@ -28,9 +28,13 @@ final class Reachability {
         this.subscriber = subscriber;
         delayTicks = (int) Math.ceilDiv(subscriber.getQuery().maxDelayNanos(), InputData.TICK_NANOS);
         Map<String, Integer> laterArrivals = Map.of();
+        ClusterSample laterSample = null;
+        BitSet sites = new BitSet();
         for (Map.Entry<Integer, ClusterSample> entry :
                 history.samples().descendingMap().entrySet()) {
-            reachableSitesByTick.put(entry.getKey(), findReachableSites(entry.getValue()));
+            sites = entry.getValue().equals(laterSample) ? sites : findReachableSites(entry.getValue());
+            laterSample = entry.getValue();
+            reachableSitesByTick.put(entry.getKey(), sites);
             laterArrivals = findEarliestArrivals(entry.getKey(), entry.getValue(), laterArrivals);
             earliestArrivalsByTick.put(entry.getKey(), laterArrivals);
         }

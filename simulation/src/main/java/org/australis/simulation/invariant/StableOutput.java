@@ -39,7 +39,7 @@ final class StableOutput implements Invariant {
                 }
             }
         }
-        return frontier == Timestamps.END
+        return frontier == Timestamps.END || (subscriber.getDropTime() != Timestamps.END && subscriber.hasEnded())
                 ? Optional.empty()
                 : Optional.of("the stable output ends at " + Row.formatTime(frontier));
     }

@@ -55,8 +55,9 @@ final class Stall implements Invariant {
         ReceiptCursor cursor = new ReceiptCursor(subscriber);
         Map<String, Set<String>> formerReplicas = new HashMap<>();
         Reachability reachability = new Reachability(history, subscriber);
-        long lastAnyTime = subscriber.getStartTime();
-        long lastUnreachableTime = subscriber.getStartTime();
+        long startTime = Math.max(subscriber.getStartTime(), subscriber.getQueryStart());
+        long lastAnyTime = startTime;
+        long lastUnreachableTime = startTime;
         long lastActivationTime = Timestamps.BEGINNING;
         Map<String, Long> missingSinceTimes = new TreeMap<>();
         // A fault begins up to one tick after the last sample without it.
@@ -66,7 +67,7 @@ final class Stall implements Invariant {
             QueryEntry query = entry.getValue()
                     .catalog()
                     .find(QueryEntry.KIND, subscriber.getQuery().name());
-            if (query == null || now < subscriber.getStartTime()) {
+            if (query == null || now < startTime || now >= subscriber.getDropTime()) {
                 continue;
             }
             Supply supply = new SupplySearch(

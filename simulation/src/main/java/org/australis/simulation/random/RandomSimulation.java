@@ -5,40 +5,42 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.History;
 import org.australis.simulation.invariant.Correction;
 import org.australis.simulation.workload.QuerySpec;
-import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedWorld;
+import org.jspecify.annotations.Nullable;
 
 /** A simulation whose topology, network, queries and faults are all drawn from one seed. */
 public final class RandomSimulation {
     private static final long MILLISECOND = Timestamps.MILLISECOND;
+    private static final long SHORT_RETENTION_NANOS = 5 * Timestamps.SECOND;
 
     private final SimulatedWorld world;
     private final SplittableRandom random;
     private final List<FaultKind> faultKinds;
-    private final long retentionNanos;
+    private final @Nullable Long fixedRetentionNanos;
     private final List<String> script = new ArrayList<>();
 
     /** Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults. */
     public RandomSimulation(long seed, List<FaultKind> faultKinds) {
-        this(seed, faultKinds, Timestamps.END);
+        this(seed, faultKinds, null);
     }
 
-    /** With a finite {@code retentionNanos}, the ingest logs are trimmed while the faults run. */
-    public RandomSimulation(long seed, List<FaultKind> faultKinds, long retentionNanos) {
-        this.retentionNanos = retentionNanos;
+    /** With a finite {@code retentionNanos}, the ingest logs are trimmed while the faults run. Null draws it. */
+    public RandomSimulation(long seed, List<FaultKind> faultKinds, @Nullable Long retentionNanos) {
+        fixedRetentionNanos = retentionNanos;
         world = new SimulatedWorld(seed);
         random = world.createRandom();
         this.faultKinds = faultKinds;
@@ -58,9 +60,16 @@ public final class RandomSimulation {
             Topology topology = new Topology(random.nextInt(2, 6), random.nextInt(2, 4), random.nextInt(1, 3));
             script.add(topology.toString());
             Map<List<String>, Long> roundTrips = drawRoundTrips(topology);
-            List<QuerySpec> queries = IntStream.range(0, random.nextInt(1, 5))
-                    .mapToObj(this::drawQuery)
+            long retentionNanos = Objects.requireNonNullElse(
+                    fixedRetentionNanos, random.nextInt(4) == 0 ? SHORT_RETENTION_NANOS : Timestamps.END);
+            if (retentionNanos != Timestamps.END) {
+                script.add("table retention " + Durations.formatDuration(retentionNanos));
+            }
+            RandomQueries randomQueries = new RandomQueries(random, retentionNanos != Timestamps.END);
+            List<QuerySpec> queries = Stream.generate(randomQueries::drawInitialQuery)
+                    .limit(random.nextInt(1, 5))
                     .toList();
+            queries.forEach(query -> script.add(RandomQueries.describeQuery(query)));
             configureNetwork(roundTrips, queries);
             int lateSiteCount = random.nextInt(3) == 0 ? random.nextInt(1, Math.min(4, topology.getSiteCount())) : 0;
             Simulation simulation =
@@ -73,17 +82,25 @@ public final class RandomSimulation {
                 });
             }
             script.add(describePlacement(simulation.getCluster().getCatalog()));
-            FaultInjector injector = new FaultInjector(world, topology, random);
+            FaultInjector injector = new FaultInjector(simulation, topology, randomQueries, random);
             for (int episode = random.nextInt(1, 4); episode > 0 && !faultKinds.isEmpty(); episode--) {
                 runEpisode(injector);
             }
             return simulation.verify();
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError(
-                    failure.getMessage() + "\n  " + String.join("\n  ", script) + "\n  reproduce with seed "
-                            + world.getSeed(),
+                    failure.getMessage() + "\n  " + String.join("\n  ", script) + "\n  reproduce with: "
+                            + formatCommand(),
                     failure);
         }
+    }
+
+    private String formatCommand() {
+        String command = "australis soak " + world.getSeed() + " 1";
+        return faultKinds.equals(List.of(FaultKind.values()))
+                ? command
+                : command + " --faults "
+                        + faultKinds.stream().map(FaultKind::name).collect(Collectors.joining(","));
     }
 
     /** Draws round trips of up to 140 ms, above which the planner refuses some placements of a 1 s bound. */
@@ -105,17 +122,6 @@ public final class RandomSimulation {
                 .setRoundTrip(link.getFirst(), link.getLast(), hasTightBound ? roundTrip : roundTrip * 250 / 140));
     }
 
-    private QuerySpec drawQuery(int index) {
-        QueryTemplate template = pick(List.of(QueryTemplate.values()));
-        String placement = pick(List.of("fused", "fused", "staged", "scattered"));
-        boolean tightBound = placement.equals("fused") && random.nextInt(3) == 0;
-        List<String> options = List.of(
-                "placement = '" + placement + "'", "parallelism = " + pick(List.of(1, 1, 2, 3)), "replicas = 2");
-        QuerySpec query = new QuerySpec("query_" + index, template, (tightBound ? 1 : 3) * Timestamps.SECOND, options);
-        script.add(query.name() + ": " + template + ", max_delay = " + (tightBound ? 1 : 3) + " s, " + options);
-        return query;
-    }
-
     /**
      * Runs up to three overlapping faults. The next episode may begin during the correction, except after a lost disk:
      * the promises need one replica of everything to survive.
@@ -123,14 +129,15 @@ public final class RandomSimulation {
     private void runEpisode(FaultInjector injector) {
         long durationNanos = 0;
         boolean erasesDisk = false;
-        for (int faultCount = pick(List.of(1, 1, 2, 3)); faultCount > 0; faultCount--) {
-            FaultKind kind = pick(faultKinds);
-            if (kind == FaultKind.EMPTY_DISK && erasesDisk) {
+        for (int faultCount = RandomQueries.pickElement(random, List.of(1, 1, 2, 3)); faultCount > 0; faultCount--) {
+            FaultKind kind = RandomQueries.pickElement(random, faultKinds);
+            if (kind.losesData() && erasesDisk) {
                 continue;
             }
-            erasesDisk |= kind == FaultKind.EMPTY_DISK;
+            erasesDisk |= kind.losesData();
             long startDelay = random.nextInt(5000) * MILLISECOND;
-            long faultNanos = random.nextInt(200, pick(List.of(3000, 12_000, 40_000))) * MILLISECOND;
+            long faultNanos =
+                    random.nextInt(200, RandomQueries.pickElement(random, List.of(3000, 12_000, 40_000))) * MILLISECOND;
             durationNanos = Math.max(durationNanos, startDelay + faultNanos);
             world.schedule(startDelay, () -> {
                 FaultInjector.Fault fault = injector.startFault(kind);
@@ -156,9 +163,5 @@ public final class RandomSimulation {
                                 .map(QueryEntry.StageAssignment::replicasByPartition)
                                 .toList());
         return Stream.concat(partitions, queries).collect(Collectors.joining("; "));
-    }
-
-    private <T> T pick(List<T> choices) {
-        return choices.get(random.nextInt(choices.size()));
     }
 }

@@ -1,48 +1,50 @@
 package org.australis.simulation.random;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.LongStream;
-import org.australis.core.time.Timestamps;
-import org.australis.core.value.Durations;
-import org.slf4j.LoggerFactory;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Runs a range of random simulations on all cores: {@code Soak FIRST_SEED SEED_COUNT [FAULT_KIND ...]}. */
+/** Runs a range of random simulations on several threads. */
 public final class Soak {
+    /** {@code traceHash} covers every frame sent, and is equal for equal seeds and fault kinds. */
+    public record Result(long failureCount, long traceHash) {}
+
     private Soak() {}
 
-    public static void main(String[] arguments) {
-        if (arguments.length < 2) {
-            System.err.println("usage: Soak FIRST_SEED SEED_COUNT [FAULT_KIND ...], with kinds from "
-                    + List.of(FaultKind.values()));
-            System.exit(2);
-        }
-        long firstSeed = Long.parseLong(arguments[0]);
-        long seedCount = Long.parseLong(arguments[1]);
-        List<FaultKind> faultKinds = arguments.length == 2
-                ? List.of(FaultKind.values())
-                : Arrays.stream(arguments).skip(2).map(FaultKind::valueOf).toList();
-        String retention = System.getProperty("australis.simulation.retention");
-        long retentionNanos = retention == null ? Timestamps.END : Durations.parseDuration(retention);
-        AtomicInteger failureCount = new AtomicInteger();
+    /** Runs {@code seedCount} seeds. {@code failureListener} is called on the worker threads. */
+    public static Result runSeeds(
+            long firstSeed,
+            long seedCount,
+            List<FaultKind> faultKinds,
+            int threadCount,
+            Consumer<AssertionError> failureListener) {
+        AtomicLong nextOffset = new AtomicLong();
+        AtomicLong failureCount = new AtomicLong();
         AtomicLong traceHash = new AtomicLong();
-        LongStream.range(firstSeed, firstSeed + seedCount).parallel().forEach(seed -> {
-            RandomSimulation simulation = new RandomSimulation(seed, faultKinds, retentionNanos);
-            try {
-                simulation.run();
-            } catch (AssertionError failure) {
-                failureCount.incrementAndGet();
-                System.out.println("FAILED " + failure.getMessage());
-                if (seedCount == 1) {
-                    LoggerFactory.getLogger(Soak.class).error("The failure of seed {}", seed, failure);
+        Runnable worker = () -> {
+            for (long offset = nextOffset.getAndIncrement();
+                    offset < seedCount;
+                    offset = nextOffset.getAndIncrement()) {
+                RandomSimulation simulation = new RandomSimulation(firstSeed + offset, faultKinds);
+                try {
+                    simulation.run();
+                } catch (AssertionError failure) {
+                    failureCount.incrementAndGet();
+                    failureListener.accept(failure);
                 }
+                traceHash.addAndGet(simulation.getWorld().getNetwork().getTraceHash());
             }
-            traceHash.addAndGet(simulation.getWorld().getNetwork().getTraceHash());
-        });
-        System.out.println(
-                failureCount + " of " + seedCount + " seeds failed; trace hash " + Long.toHexString(traceHash.get()));
-        System.exit(failureCount.get() == 0 ? 0 : 1);
+        };
+        try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+            Stream.generate(() -> CompletableFuture.runAsync(worker, executor))
+                    .limit(threadCount)
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        return new Result(failureCount.get(), traceHash.get());
     }
 }

@@ -51,6 +51,25 @@ public enum QueryTemplate {
             SELECT e.id FROM events e WHERE NOT EXISTS (
               SELECT 1 FROM events v WHERE v.cell = e.cell AND v.amount > 80
                 AND v.ts BETWEEN e.ts - INTERVAL '0.15' SECOND AND e.ts + INTERVAL '0.15' SECOND)"""),
+    /** Its branches read different tables. */
+    GROUPED_UNION(Shape.CONVEX, 1000, """
+            WITH sightings AS (SELECT ts, cell FROM events WHERE cell < 4 UNION ALL SELECT ts, cell FROM notices)
+            SELECT cell, COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE sightings, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end, cell"""),
+    /** With a start, its inner windows that begin before the start must be computed in full. */
+    UNION_OF_WINDOWS(Shape.GENERAL, 2500, """
+            WITH counts AS (
+              SELECT window_time AS ts, cell, COUNT(*) AS row_count
+              FROM TABLE(HOP(TABLE events, DESCRIPTOR(ts), INTERVAL '0.5' SECOND, INTERVAL '2' SECOND))
+              GROUP BY window_start, window_end, window_time, cell
+              UNION ALL
+              SELECT window_time AS ts, cell, COUNT(*) AS row_count
+              FROM TABLE(TUMBLE(TABLE notices, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))
+              GROUP BY window_start, window_end, window_time, cell)
+            SELECT cell, SUM(row_count) AS total
+            FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))
+            GROUP BY window_start, window_end, cell"""),
     /** Four stateful operators in a chain. */
     PIPELINE(Shape.GENERAL, 3000, """
             WITH counts AS (

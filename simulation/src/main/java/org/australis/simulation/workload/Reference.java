@@ -1,6 +1,7 @@
 package org.australis.simulation.workload;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,10 +25,14 @@ public final class Reference {
 
     private record Segment(String table, int site, int tick, Batch rows) {}
 
+    private record ResultKey(QueryTemplate template, long start) {}
+
+    private final Map<ResultKey, List<Row>> completeResults = new HashMap<>();
     private final List<Segment> segments = new ArrayList<>();
 
     public void addInput(String table, int site, int tick, Batch rows) {
         if (!rows.isEmpty()) {
+            completeResults.clear();
             segments.add(new Segment(table, site, tick, rows));
         }
     }
@@ -35,6 +40,12 @@ public final class Reference {
     /** Returns the result over the selected input, in canonical order. */
     public List<Row> computeResult(QueryTemplate template, InputFilter filter) {
         return computeResult(template, Timestamps.BEGINNING, filter);
+    }
+
+    /** Returns the result over all input so far. */
+    public List<Row> computeCompleteResult(QueryTemplate template, long start) {
+        return completeResults.computeIfAbsent(
+                new ResultKey(template, start), _ -> List.copyOf(computeResult(template, start, (_, _) -> true)));
     }
 
     /** Returns the result of a query with a start. */

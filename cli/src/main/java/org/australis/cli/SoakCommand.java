@@ -1,0 +1,73 @@
+package org.australis.cli;
+
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.australis.simulation.random.FaultKind;
+import org.australis.simulation.random.Soak;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code australis soak}. */
+@Command(name = "soak", description = "Simulate clusters under random faults, one per seed, and check the promises.")
+final class SoakCommand implements Callable<Integer> {
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Parameters(index = "0", paramLabel = "FIRST_SEED", description = "The first seed.")
+    long firstSeed;
+
+    @Parameters(index = "1", paramLabel = "COUNT", description = "The number of consecutive seeds.")
+    long seedCount;
+
+    @Option(names = "--threads", paramLabel = "N", description = "Seeds that run at once. Default: one per core.")
+    int threadCount = Runtime.getRuntime().availableProcessors();
+
+    @Option(
+            names = "--faults",
+            paramLabel = "KIND",
+            split = ",",
+            description = "The fault kinds to draw: ${COMPLETION-CANDIDATES}. Default: all.")
+    List<FaultKind> faultKinds = List.of(FaultKind.values());
+
+    @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
+    boolean tracing;
+
+    @Override
+    public Integer call() {
+        if (seedCount < 1 || threadCount < 1) {
+            throw new ParameterException(spec.commandLine(), "COUNT and --threads must be at least 1");
+        }
+        configureLogging();
+        PrintWriter output = spec.commandLine().getOut();
+        Soak.Result result = Soak.runSeeds(firstSeed, seedCount, faultKinds, threadCount, failure -> {
+            output.println("FAILED " + failure.getMessage());
+            if (tracing) {
+                failure.printStackTrace(spec.commandLine().getErr());
+            }
+        });
+        output.printf(
+                Locale.ROOT,
+                "%d of %d seeds failed; trace hash %x%n",
+                result.failureCount(),
+                seedCount,
+                result.traceHash());
+        return result.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** Injected faults cause many expected errors, so nothing is logged without {@code --trace}. */
+    private void configureLogging() {
+        System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "off");
+        if (tracing) {
+            System.setProperty("australis.simulation.trace", "true");
+            System.setProperty("org.slf4j.simpleLogger.showShortLogName", "true");
+            System.setProperty("org.slf4j.simpleLogger.log.org.australis", "trace");
+        }
+    }
+}
