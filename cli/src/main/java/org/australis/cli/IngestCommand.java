@@ -68,6 +68,17 @@ final class IngestCommand implements Callable<Integer> {
     boolean close;
 
     @Option(
+            names = "--spool",
+            paramLabel = "DIRECTORY",
+            description = "Where standard input and a followed file are kept until they are acknowledged, also across a"
+                    + " crash. Default: spool in the cluster directory.")
+    @Nullable
+    Path spoolDirectory;
+
+    @Option(names = "--no-spool", description = "Neither write a spool directory nor read one.")
+    boolean noSpool;
+
+    @Option(
             names = "--delimiter",
             paramLabel = "CHARACTER|tab|whitespace",
             description = "Default: that of the header.")
@@ -108,6 +119,7 @@ final class IngestCommand implements Callable<Integer> {
         requireUsage(
                 paths.size() == 1 || !(follow || readsStandardInput), "--follow and standard input take no other file");
         requireUsage(!(follow && close), "--follow never reaches the end at which --close applies");
+        requireUsage(!noSpool || spoolDirectory == null, "--spool and --no-spool exclude each other");
         requireUsage(speed == null || (speed > 0 && Double.isFinite(speed)), "--speed must be a positive number");
         List<Input> inputs = follow && !readsStandardInput
                 ? List.of(Input.fromGrowingFile(paths.getFirst()))
@@ -118,7 +130,8 @@ final class IngestCommand implements Callable<Integer> {
                 follow || readsStandardInput,
                 maxDisorder.toNanos(),
                 Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
-                close);
+                close,
+ noSpool ? null : Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")));
         PrintWriter messages = spec.commandLine().getErr();
         try (AustralisClient client = cluster.connect("source");
                 RejectionLog rejections = rejectionOptions.openLog(paths, messages)) {

@@ -1,5 +1,9 @@
 package org.australis.cli;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.BufferedReader;
+import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -134,6 +138,45 @@ class IngestCommandTest {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofSeconds(4));
         assertThat(frontiers).hasSizeGreaterThan(5);
         assertThat(readRecord("paced")).isEqualTo("1,11,10 1,11,90");
+    }
+
+    /** The killed process has rows 1 to 3 in segments, and the rows at second 5 behind no boundary yet. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            continues | 6,1,60 6,2,61                                           | ' 1,11,60 2,12,61'
+            replays   | 1,1,10 2,2,20 3,1,30 5,1,50 5,2,51 5,2,51 6,1,60 6,2,61 | ' 1,11,60 2,12,61'
+            ends      | ''                                                      | ''
+            """)
+    void standardInputSurvivesAKillDuringAnOutage(String table, String laterRows, String expectedSuffix)
+            throws Exception {
+        createTable(table, 1, 2);
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "ingest",
+                        table,
+                        "--cluster",
+                        directory.toString())
+                .start();
+        try (Writer input = process.outputWriter(StandardCharsets.UTF_8)) {
+            BufferedReader messages = process.errorReader(StandardCharsets.UTF_8);
+            input.append(formatRows("1,1,10", "2,2,20")).flush();
+            assertThat(messages.lines().anyMatch(line -> line.contains("rows read 2,"))).isTrue();
+            node.close();
+            input.append(formatRows("3,1,30", "5,1,50", "5,2,51", "5,2,51").replace("ts,id,n\n", "")).flush();
+            assertThat(messages.lines().anyMatch(line -> line.contains("rows read 6, sent 3, acknowledged 0") && line.contains("retrying"))).isTrue();
+            process.toHandle().destroyForcibly();
+        } finally {
+            process.destroyForcibly().waitFor();
+            node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
+        }
+
+        String text = laterRows.isEmpty() ? formatRows() : formatRows(laterRows.split(" "));
+        assertThat(runWithInput(text, "ingest", table, "--close").assertSuccess().errors()).contains("3 unsent rows");
+        assertThat(readRecord(table)).isEqualTo("1,11,10 2,12,20 1,11,30 1,11,50 2,12,51 2,12,51" + expectedSuffix);
+        assertThat(directory.resolve("spool").resolve(table)).isEmptyDirectory();
     }
 
     /** Stream N has site 10 + N. */

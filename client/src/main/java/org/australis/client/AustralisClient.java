@@ -105,13 +105,17 @@ public final class AustralisClient implements AutoCloseable {
 
     /** Opens a source whose {@code send} blocks while {@code maxUnacknowledgedBytes} are unacknowledged. */
     public Source openSource(String table, long maxUnacknowledgedBytes) {
+        return openSource(table, new SourceOptions(maxUnacknowledgedBytes, null));
+    }
+
+    /** Opens a source. Throws CONFLICT if another source has the spool directory of {@code options} open. */
+    public Source openSource(String table, SourceOptions options) {
         TableDefinition definition = describeTable(table).definition();
         if (definition.reference()) {
             throw AustralisException.invalid(
                     "'" + definition.name() + "' is a reference table; it is loaded once and has no streams");
         }
-        SourceSender sender = loop.await(loop.process().compute(() -> new SourceSender(endpoint, definition.name())));
-        Source source = new Source(loop, sender, definition, maxUnacknowledgedBytes, openResources::remove);
+        Source source = loop.await(loop.process().compute(() -> new Source(loop, endpoint, definition, options, openResources::remove)));
         openResources.put(source, source::close);
         return source;
     }

@@ -1,5 +1,10 @@
 package org.australis.client;
 
+import org.australis.runtime.LockedStorage;
+import org.australis.protocol.Endpoint;
+import org.australis.client.source.SourceJournal;
+import java.util.function.BiConsumer;
+import java.util.ArrayList;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CancellationException;
@@ -15,39 +20,54 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends segments to one table, and resends each until it is acknowledged. Thread-safe. */
 public final class Source implements AutoCloseable {
-    /** What an unacknowledged segment costs besides its rows, so that empty segments cause back-pressure too. */
-    private static final long SEGMENT_OVERHEAD_BYTES = 512;
-
     private final ClientLoop loop;
-    private final SourceSender sender;
     private final TableDefinition definition;
-    private final long maxUnacknowledgedBytes;
     private final Consumer<Object> closeListener;
-    private final Object monitor = new Object();
-    private long unacknowledgedBytes;
-    private @Nullable AustralisException firstFailure;
-    private boolean closed;
+    private final SourceQuota quota;
+    private final @Nullable LockedStorage spoolStorage;
+    private final @Nullable SourceJournal journal;
+    private final SourceSender sender;
+    private final CompletableFuture<Void> recoveryCompletion;
 
+    /** Call it on the event loop. */
     Source(
             ClientLoop loop,
-            SourceSender sender,
+            Endpoint endpoint,
             TableDefinition definition,
-            long maxUnacknowledgedBytes,
+            SourceOptions options,
             Consumer<Object> closeListener) {
         this.loop = loop;
-        this.sender = sender;
         this.definition = definition;
-        this.maxUnacknowledgedBytes = maxUnacknowledgedBytes;
         this.closeListener = closeListener;
+        quota = new SourceQuota(loop, definition.name(), options.maxUnacknowledgedBytes());
+        spoolStorage = options.spoolDirectory() == null ? null : loop.process().openStorage(options.spoolDirectory());
+        journal = spoolStorage == null ? null : openJournal(spoolStorage, definition.name(), endpoint);
+        sender = new SourceSender(endpoint, definition.name(), journal);
+        List<CompletableFuture<Void>> recoveredSegments = new ArrayList<>();
+        sender.visitPendingSegments((acknowledgement, byteCount) -> {
+            recoveredSegments.add(acknowledgement);
+            quota.addSegment(byteCount, loop.process().submit(() -> acknowledgement));
+        });
+        recoveryCompletion = loop.process().submit(() -> CompletableFuture.allOf(recoveredSegments.toArray(CompletableFuture<?>[]::new)));
     }
 
     public TableDefinition getDefinition() {
         return definition;
     }
 
-    /** Returns a row-at-a-time writer that begins at the start of a stream. */
+    /** Returns what the spool directory held when this source opened it. */
+    public SourceJournal.Recovery getRecovery() {
+        return journal == null ? SourceJournal.Recovery.NONE : journal.getRecovery();
+    }
+
+    /** Completes when every recovered segment has an outcome, and fails if one was refused. */
+    public CompletableFuture<Void> getRecoveryCompletion() {
+        return recoveryCompletion.copy();
+    }
+
+    /** Returns a row-at-a-time writer that begins at the start of a stream, or at its recovered boundary. */
     public StreamWriter openStream(String stream) {
-        return new StreamWriter(this, stream, Timestamps.BEGINNING);
+        return new StreamWriter(this, stream, getRecovery().boundaries().getOrDefault(stream, Timestamps.BEGINNING));
     }
 
     /** Returns a row-at-a-time writer that resumes a stream at the boundary {@code from}. */
@@ -66,70 +86,88 @@ public final class Source implements AutoCloseable {
      *     or CONFLICT if they are refused. Cancelling it stops the resending.
      */
     public CompletableFuture<Void> send(List<String> streams, long from, long to, Batch rows) {
-        long segmentBytes = SEGMENT_OVERHEAD_BYTES + rows.estimateBytes();
         List<String> streamNames = List.copyOf(streams);
-        synchronized (monitor) {
-            if (!loop.process().isLoopThread()) {
-                loop.waitUntil(
-                        monitor,
-                        () -> closed || unacknowledgedBytes == 0 || unacknowledgedBytes < maxUnacknowledgedBytes);
-            }
-            if (closed) {
-                throw new AustralisException(
-                        AustralisException.Code.UNAVAILABLE, "the source of '" + definition.name() + "' is closed");
-            }
-            unacknowledgedBytes += segmentBytes;
-            // Submitting under the monitor orders the segment before a concurrent close.
+        return quota.runBelowLimits(() -> {
             CompletableFuture<Void> acknowledgement =
                     loop.process().submit(() -> sender.send(streamNames, from, to, rows));
-            Futures.addCallbacks(
-                    acknowledgement,
-                    _ -> finishSegment(segmentBytes, null),
-                    error -> finishSegment(segmentBytes, error));
+            long rowBytes = rows.estimateBytes();
+            quota.addSegment(rowBytes, acknowledgement);
+            writeJournal(rowBytes, SourceJournal::syncSegments);
             return acknowledgement;
+        });
+    }
+
+    /**
+     * Stores rows that wait for a boundary in the spool directory, if there is one. They are not sent: after a crash,
+     * {@link #getRecovery} returns them.
+     */
+    public void holdRows(Batch rows) {
+        quota.runBelowLimits(() -> writeJournal(rows.estimateBytes(), (target, callback) -> target.holdRows(rows, callback)));
+    }
+
+    /** Declares that every held row before {@code time} has been passed to {@link #send}. */
+    public void releaseHeldRows(long time) {
+        writeJournal(0, (target, callback) -> {
+            target.releaseHeldRows(time);
+            callback.run();
+        });
+    }
+
+    /** Waits until all earlier calls would survive a power loss. Without a spool directory, this is {@link #flush}. */
+    public void sync() {
+        if (writeJournal(0, SourceJournal::sync)) {
+            quota.waitForWrites();
+        } else {
+            flush();
         }
     }
 
     /** Returns the approximate size of the segments that are neither acknowledged nor refused. */
     public long getUnacknowledgedBytes() {
-        synchronized (monitor) {
-            return unacknowledgedBytes;
-        }
+        return quota.getUnacknowledgedBytes();
     }
 
     /** Waits until every segment is acknowledged. Throws as soon as one has been refused since the last call. */
     public void flush() {
-        synchronized (monitor) {
-            loop.waitUntil(monitor, () -> unacknowledgedBytes == 0 || firstFailure != null);
-            AustralisException failure = firstFailure;
-            firstFailure = null;
-            if (failure != null) {
-                throw ClientLoop.copyError(failure);
-            }
-        }
+        quota.waitForAcknowledgements();
     }
 
-    /** Abandons the unacknowledged segments, whose futures fail with UNAVAILABLE. It does not close any stream. */
+    /**
+     * Fails the futures of the unacknowledged segments with UNAVAILABLE. Only a spool directory keeps these segments. It
+     * does not close any stream.
+     */
     @Override
     public void close() {
-        synchronized (monitor) {
-            if (closed) {
-                return;
-            }
-            closed = true;
-            monitor.notifyAll();
+        if (!quota.markClosed()) {
+            return;
         }
-        loop.process().execute(sender::close);
+        loop.process().execute(() -> {
+            try (LockedStorage _ = spoolStorage) {
+                sender.close();
+            }
+        });
         closeListener.accept(this);
     }
 
-    private void finishSegment(long segmentBytes, @Nullable AustralisException error) {
-        synchronized (monitor) {
-            unacknowledgedBytes -= segmentBytes;
-            if (firstFailure == null && error != null && !(error.getCause() instanceof CancellationException)) {
-                firstFailure = error;
-            }
-            monitor.notifyAll();
+    /** Runs {@code operation} on the loop, and counts it until it calls back. Returns false if there is no journal. */
+    private boolean writeJournal(long rowBytes, BiConsumer<SourceJournal, Runnable> operation) {
+        SourceJournal target = journal;
+        if (target != null) {
+            quota.addWrite(rowBytes, loop.process().submit(() -> {
+                CompletableFuture<Void> completion = new CompletableFuture<>();
+                operation.accept(target, () -> completion.complete(null));
+                return completion;
+            }));
+        }
+        return target != null;
+    }
+
+    private static SourceJournal openJournal(LockedStorage storage, String table, Endpoint endpoint) {
+        try {
+            return new SourceJournal(storage.getStorage(), table, endpoint.scheduler());
+        } catch (RuntimeException exception) {
+            storage.close();
+            throw exception;
         }
     }
 }

@@ -1,5 +1,6 @@
 package org.australis.runtime;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -32,20 +33,36 @@ final class DirectoryLock implements AutoCloseable {
             Path parent = DiskSyncer.getParent(directory);
             DiskSyncer.syncDirectory(parent);
             DiskSyncer.syncDirectory(Objects.requireNonNullElse(parent.getParent(), parent));
-            if (LOCKED_DIRECTORIES.add(directory)) {
-                FileChannel channel = FileChannel.open(
-                        directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                DirectoryLock lock = new DirectoryLock(directory, channel);
-                if (channel.tryLock() != null) {
-                    return lock;
-                }
-                lock.close();
+            DirectoryLock lock = tryAcquire(directory);
+            if (lock != null) {
+                return lock;
             }
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot lock the data directory " + path, exception);
         }
         throw new AustralisException(
-                AustralisException.Code.CONFLICT, "the data directory " + path + " is in use by a running node");
+                AustralisException.Code.CONFLICT, "the data directory " + path + " is in use by a running node or source");
+    }
+
+    /** Locks an existing directory, or returns null if it is locked. */
+    static @Nullable DirectoryLock tryAcquire(Path path) throws IOException {
+        Path directory = path.toRealPath();
+        if (!LOCKED_DIRECTORIES.add(directory)) {
+            return null;
+        }
+        FileChannel channel;
+        try {
+            channel = FileChannel.open(directory.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        } catch (IOException exception) {
+            LOCKED_DIRECTORIES.remove(directory);
+            throw exception;
+        }
+        DirectoryLock lock = new DirectoryLock(directory, channel);
+        if (channel.tryLock() != null) {
+            return lock;
+        }
+        lock.close();
+        return null;
     }
 
     @Override

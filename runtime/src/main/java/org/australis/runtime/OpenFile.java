@@ -58,6 +58,7 @@ final class OpenFile {
     }
 
     void closeChannel() {
+        pendingCallbacks.clear();
         try {
             channel.close();
         } catch (IOException exception) {

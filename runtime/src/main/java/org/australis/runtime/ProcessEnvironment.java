@@ -64,21 +64,26 @@ public final class ProcessEnvironment implements AutoCloseable {
                 lock::close);
     }
 
-    /** Starts a client's loop. Its storage is a temporary directory, which is created on first use and deleted on close. */
+    /** Starts a client's loop. Its storage is a temporary directory, which is deleted on close. */
     public static ProcessEnvironment startClient(ClusterConfig config, String clientName, String region) {
         if (!config.listRegions().contains(region)) {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND,
                     "the cluster has no region '" + region + "'; its regions are " + config.listRegions());
         }
-        Path directory = Path.of(System.getProperty("java.io.tmpdir"), "australis-" + UUID.randomUUID());
+        TemporaryDirectory directory = TemporaryDirectory.create(Path.of(System.getProperty("java.io.tmpdir")));
         var identity = new TcpTransport.Identity(clientName, region, false);
         return new ProcessEnvironment(
-                config, identity, directory, BootMemory.NONE, () -> Directories.deleteRecursively(directory));
+                config, identity, directory.path(), BootMemory.NONE, directory::close);
     }
 
     public Environment getEnvironment() {
         return environment;
+    }
+
+    /** Creates {@code directory} if needed and locks it. Throws CONFLICT if it is locked. */
+    public LockedStorage openStorage(Path directory) {
+        return new LockedStorage(directory, loop);
     }
 
     public LoopStatistics getLoopStatistics() {

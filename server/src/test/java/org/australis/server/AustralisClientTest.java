@@ -1,5 +1,6 @@
 package org.australis.server;
 
+import org.australis.client.SourceOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +102,29 @@ class AustralisClientTest {
         cluster.startNode("n0");
         sender.join();
         assertThat(readStableIds(subscriber)).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aSpoolDirectoryCarriesSegmentsAndBoundariesToTheNextSource() {
+        SourceOptions options = SourceOptions.createDurable(directory.resolve("spool"));
+        try (Source source = client.openSource("t", options)) {
+            assertThatThrownBy(() -> client.openSource("t", options)).hasMessageContaining("is in use");
+            cluster.stopNode("n0");
+            StreamWriter writer = source.openStream("s");
+            writer.appendRow(START, 1);
+            CompletableFuture<Void> acknowledgement = writer.sendBoundary(START.plusSeconds(1));
+            source.sync();
+            assertThat(acknowledgement).isNotDone();
+        }
+        cluster.startNode("n0");
+
+        Source source = client.openSource("t", options);
+        assertThat(source.getRecovery().segmentCount()).isEqualTo(1);
+        StreamWriter writer = source.openStream("s");
+        writer.appendRow(START.plusSeconds(1), 2);
+        writer.closeStream().join();
+        source.flush();
+        assertThat(readStableIds(client.subscribe("q", Timestamps.BEGINNING))).containsExactly(1L, 2L);
     }
 
     @Test

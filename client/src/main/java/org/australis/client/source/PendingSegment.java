@@ -16,21 +16,16 @@ final class PendingSegment {
     final long id;
     final List<String> streams;
     final CompletableFuture<Void> future = new CompletableFuture<>();
-    private final long from;
-    private final long to;
     private final long originNanos;
-    private final Spool spool;
-    private Spool.@Nullable Entry rows;
+    private final Spool.Entry entry;
+    private final boolean recovered;
 
-    PendingSegment(
-            long id, List<String> streams, long from, long to, long originNanos, Spool spool, byte[] encodedRows) {
+    PendingSegment(long id, Spool.Entry entry, long now, boolean recovered) {
         this.id = id;
-        this.streams = streams;
-        this.from = from;
-        this.to = to;
-        this.originNanos = originNanos;
-        this.spool = spool;
-        rows = spool.add(encodedRows);
+        this.entry = entry;
+        this.recovered = recovered;
+        streams = entry.extent().streams();
+        originNanos = recovered ? now - MAX_LIVE_AGE_NANOS - 1 : now;
     }
 
     long getAgeNanos(long now) {
@@ -42,22 +37,17 @@ final class PendingSegment {
     }
 
     int getByteCount() {
-        return rows == null ? 0 : rows.length();
+        return entry.length();
     }
 
     SourceMessage.Segment createMessage(boolean live) {
+        SegmentExtent extent = entry.extent();
         return new SourceMessage.Segment(
-                id,
-                streams,
-                from,
-                to,
-                live ? originNanos : SourceMessage.NO_ORIGIN,
-                spool.read(Objects.requireNonNull(rows)));
+                id, streams, extent.from(), extent.to(), live ? originNanos : SourceMessage.NO_ORIGIN, entry.readRows());
     }
 
     /** Completes the future, with {@code refusal} if there is one. */
     void complete(@Nullable AustralisException refusal) {
-        releaseRows();
         if (refusal == null) {
             future.complete(null);
         } else {
@@ -65,10 +55,20 @@ final class PendingSegment {
         }
     }
 
-    void releaseRows() {
-        if (rows != null) {
-            spool.remove(rows);
-            rows = null;
-        }
+    /**
+     * Returns whether a later process should send the segment again after it failed with {@code error}. The stream of a
+     * recovered segment is more likely unknown to a stale node than misspelled.
+     */
+    boolean isRetriable(AustralisException error) {
+        return !future.isCancelled()
+                && switch (error.code()) {
+                    case INVALID, CONFLICT, LIMIT_EXCEEDED -> false;
+                    case NOT_FOUND -> recovered;
+                    default -> true;
+                };
+    }
+
+    void releaseRows(boolean acknowledged) {
+        entry.release(acknowledged);
     }
 }

@@ -1,5 +1,6 @@
 package org.australis.client.source;
 
+import java.util.function.ObjIntConsumer;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +42,7 @@ public final class SourceSender {
     private final Endpoint endpoint;
     private final String table;
     private final AdminClient admin;
+    private final @Nullable SourceJournal journal;
     private final Spool spool;
     private final Scheduler.Timer pollTimer;
     private final Map<String, PartitionChannel> channelsByRegion = new TreeMap<>();
@@ -48,23 +50,40 @@ public final class SourceSender {
     private final Map<Long, PendingSegment> pendingSegments = new LinkedHashMap<>();
     private final Map<Long, PendingSegment> unroutedSegments = new LinkedHashMap<>();
     private Map<String, List<String>> membersByRegion = Map.of();
-    private List<String> lastStreams = List.of();
+    private SegmentExtent lastExtent = SegmentExtent.NONE;
+    private long unacknowledgedBytes;
     private long nextSegmentId = 1;
     private long nextDescribeNanos;
     private long nextMemberRefreshNanos;
     private boolean describing;
     private boolean closed;
 
+    /** Creates a sender whose unacknowledged segments end with the process. */
     public SourceSender(Endpoint endpoint, String table) {
+        this(endpoint, table, null);
+    }
+
+    /** With a {@code journal}, each segment is synced to it before it is sent, and those it holds are sent as backlog. */
+    public SourceSender(Endpoint endpoint, String table, @Nullable SourceJournal journal) {
         this.endpoint = endpoint;
         this.table = table.toLowerCase(Locale.ROOT);
+        this.journal = journal;
         admin = new AdminClient(endpoint);
-        spool = new Spool(
-                endpoint.storage(),
-                SPOOL_ROOT + "/"
-                        + Long.toHexString(endpoint.environment().random().nextLong()));
+        spool = journal != null
+                ? journal.getSegmentSpool()
+                : new TemporarySpool(
+                        endpoint.storage(),
+                        SPOOL_ROOT + "/" + Long.toHexString(endpoint.environment().random().nextLong()));
         pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+        if (journal != null) {
+            journal.getSegmentSpool().listWrittenEntries().forEach(entry -> routeSegment(addSegment(entry, true)));
+        }
         describeTable();
+    }
+
+    /** Visits the future and the encoded size of each unacknowledged segment. */
+    public void visitPendingSegments(ObjIntConsumer<CompletableFuture<Void>> visitor) {
+        pendingSegments.values().forEach(segment -> visitor.accept(segment.future, segment.getByteCount()));
     }
 
     /** Deletes the spools that the senders of a crashed process have left. Call it before the first sender is created. */
@@ -89,26 +108,26 @@ public final class SourceSender {
         } catch (AustralisException exception) {
             return CompletableFuture.failedFuture(exception);
         }
-        pendingSegments.put(segment.id, segment);
-        Futures.addCallbacks(segment.future, _ -> removeSegment(segment), _ -> removeSegment(segment));
-        if (!tryRoute(segment)) {
-            unroutedSegments.put(segment.id, segment);
-        }
+        spool.sync(() -> routeSegment(segment));
         return segment.future;
     }
 
     /** Returns the encoded size of the unacknowledged segments, in memory and spooled. */
     public long getUnacknowledgedBytes() {
-        return spool.getTotalBytes();
+        return unacknowledgedBytes;
     }
 
-    /** Closes the sessions, deletes the spool and fails the unacknowledged segments with UNAVAILABLE. */
+    /** Closes the sessions and fails the unacknowledged segments with UNAVAILABLE. Only a journal keeps them. */
     public void close() {
         closed = true;
         pollTimer.cancel();
         channelsByRegion.values().forEach(PartitionChannel::close);
         List.copyOf(pendingSegments.values()).forEach(segment -> segment.complete(createClosedError()));
-        spool.close();
+        if (journal != null) {
+ journal.close();
+ } else {
+ spool.close();
+ }
     }
 
     private PendingSegment createSegment(List<String> streams, long from, long to, Batch rows) {
@@ -125,13 +144,9 @@ public final class SourceSender {
                     "the rows of segment " + new Span(from, to) + " take " + encodedRows.length
                             + " bytes; the limit is " + SourceMessage.MAX_SEGMENT_BYTES);
         }
-        // A source usually names the same streams each time, and a long outage leaves many segments.
-        if (!streams.equals(lastStreams)) {
-            lastStreams = List.copyOf(streams);
-        }
+        lastExtent = new SegmentExtent(streams, from, to).shareStreams(lastExtent);
         try {
-            return new PendingSegment(
-                    nextSegmentId++, lastStreams, from, to, endpoint.monotonicNanos(), spool, encodedRows);
+            return addSegment(spool.addEntry(lastExtent, encodedRows), false);
         } catch (UncheckedIOException exception) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
@@ -140,8 +155,25 @@ public final class SourceSender {
         }
     }
 
-    private void removeSegment(PendingSegment segment) {
-        segment.releaseRows();
+    private PendingSegment addSegment(Spool.Entry entry, boolean recovered) {
+        PendingSegment segment = new PendingSegment(nextSegmentId++, entry, endpoint.monotonicNanos(), recovered);
+        pendingSegments.put(segment.id, segment);
+        unacknowledgedBytes += entry.length();
+        Futures.addCallbacks(segment.future, _ -> removeSegment(segment, null), error -> removeSegment(segment, error));
+        return segment;
+    }
+
+    private void routeSegment(PendingSegment segment) {
+        if (!segment.future.isDone() && !tryRoute(segment)) {
+            unroutedSegments.put(segment.id, segment);
+        }
+    }
+
+    private void removeSegment(PendingSegment segment, @Nullable AustralisException error) {
+        if (error == null || journal == null || !segment.isRetriable(error)) {
+            segment.releaseRows(error == null);
+        }
+        unacknowledgedBytes -= segment.getByteCount();
         pendingSegments.remove(segment.id);
         unroutedSegments.remove(segment.id);
         channelsByRegion.values().forEach(channel -> channel.removeSegment(segment));

@@ -1,5 +1,13 @@
 package org.australis.connectors.ingest;
 
+import org.jspecify.annotations.Nullable;
+import org.australis.runtime.Directories;
+import org.australis.client.SourceOptions;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import java.nio.file.Path;
+import java.io.IOException;
+import java.util.Set;
 import java.util.List;
 import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
@@ -16,6 +24,8 @@ import org.australis.protocol.admin.AdminMethods.StreamDescription;
 /** Sends inputs to one table of a cluster. It keeps trying while the cluster is unavailable. */
 public final class Ingest {
     private static final long MAX_UNACKNOWLEDGED_BYTES = 64L << 20;
+    private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+    private static final Set<AustralisException.Code> INPUT_ERROR_CODES = Set.of(AustralisException.Code.INVALID, AustralisException.Code.CONFLICT, AustralisException.Code.LIMIT_EXCEEDED);
 
     private final IngestTarget target;
     private final IngestOptions options;
@@ -57,16 +67,58 @@ public final class Ingest {
             throws InterruptedException {
         List<StreamDescription> streams = target.selectStreams(options.streams());
         StreamAssigner assigner = target.createAssigner(streams);
-        try (InputReader reader = new InputReader(target.getTable(), layout, inputs, _ -> assigner);
-                Source source = target.openSource(MAX_UNACKNOWLEDGED_BYTES);
-                IngestProgress progress = new IngestProgress(messages)) {
-            StreamPump pump = new StreamPump(target, options, source, progress);
-            for (StreamDescription stream : streams) {
-                pump.addStream(stream);
+        Path root = options.spoolRoot();
+        String table = target.getTable().name();
+        List<RunDirectory> earlierRuns = root == null ? List.of() : RunDirectory.listExisting(root, table);
+        RunDirectory directory = root != null && options.unbounded() ? RunDirectory.selectNew(root, table) : null;
+        try (Source source = openSource(directory);
+                InputReader reader = new InputReader(target.getTable(), layout, inputs, _ -> assigner);
+                IngestProgress progress = new IngestProgress(messages);
+                SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, progress, messages)) {
+            StreamPump pump = new StreamPump(target, options, source, progress, recovery, directory);
+            try {
+                for (StreamDescription stream : streams) {
+                    pump.addStream(stream);
+                }
+                long rowCount = pump.sendInput(reader, rejections);
+                messages.accept("acknowledged " + rowCount + " rows; " + (options.close() ? "closed " : "advanced ")
+                        + pump.getStreamCount() + " of the table's " + target.getStreamCount() + " streams");
+            } catch (AustralisException exception) {
+                if (directory != null && INPUT_ERROR_CODES.contains(exception.code())) {
+                    discardUnsentRows(source, progress, directory);
+                }
+                throw exception;
             }
-            long rowCount = pump.sendInput(reader, rejections);
-            messages.accept("acknowledged " + rowCount + " rows; " + (options.close() ? "closed " : "advanced ")
-                    + pump.getStreamCount() + " of the table's " + target.getStreamCount() + " streams");
+            if (directory != null) {
+                source.sync();
+                directory.deleteFiles();
+            }
+        }
+    }
+
+    private Source openSource(@Nullable RunDirectory directory) throws InterruptedException {
+        if (directory == null) {
+            return target.openSource(new SourceOptions(MAX_UNACKNOWLEDGED_BYTES, null));
+        }
+        try {
+            Directories.createPrivate(directory.path());
+        } catch (IOException exception) {
+            throw AustralisException.invalid("cannot create the spool directory " + directory.path() + " (" + exception
+                    + "); pass a writable one with --spool");
+        }
+        return target.openSource(SourceOptions.createDurable(directory.path()));
+    }
+
+    /** After an error in the input, the next run has corrected input, which must not be mixed with these rows. */
+    private void discardUnsentRows(Source source, IngestProgress progress, RunDirectory directory)
+            throws InterruptedException {
+        source.releaseHeldRows(Timestamps.END);
+        boolean hasAllOutcomes = progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS);
+        source.sync();
+        if (!hasAllOutcomes) {
+            messages.accept(directory.path() + " keeps the unacknowledged segments for the next ingest");
+        } else if (!progress.hasFailure()) {
+            directory.deleteFiles();
         }
     }
 }

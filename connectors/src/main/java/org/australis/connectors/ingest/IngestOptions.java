@@ -1,5 +1,7 @@
 package org.australis.connectors.ingest;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
@@ -12,6 +14,7 @@ import java.util.Map;
  * @param maxDisorderNanos how far a row of unbounded input may be behind the latest row before it
  * @param speed event time per wall-clock time, or infinity to send as fast as the cluster acknowledges
  * @param close whether to close the streams at the end
+ * @param spoolRoot where unbounded input is spooled and the spools of earlier runs are found, or null for neither
  */
 public record IngestOptions(
         Map<String, String> layoutOptions,
@@ -19,4 +22,4 @@ public record IngestOptions(
         boolean unbounded,
         long maxDisorderNanos,
         double speed,
-        boolean close) {}
+        boolean close, @Nullable Path spoolRoot) {}

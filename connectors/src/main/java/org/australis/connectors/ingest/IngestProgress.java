@@ -65,6 +65,19 @@ final class IngestProgress implements AutoCloseable {
         requireNoFailure();
     }
 
+    /** Waits for at most {@code timeoutNanos} until every segment has an outcome, and returns whether all have. */
+    synchronized boolean waitForOutcomes(long timeoutNanos) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeoutNanos;
+        while (unacknowledgedSegmentCount > 0 && deadlineNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        }
+        return unacknowledgedSegmentCount == 0;
+    }
+
+    synchronized boolean hasFailure() {
+        return firstFailure != null;
+    }
+
     @Override
     public void close() {
         timer.shutdownNow();

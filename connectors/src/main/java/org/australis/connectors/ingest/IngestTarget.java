@@ -1,5 +1,9 @@
 package org.australis.connectors.ingest;
 
+import org.australis.core.value.Values;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.TreeMap;
+import org.australis.client.SourceOptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,6 +61,23 @@ final class IngestTarget {
         return stream;
     }
 
+    List<String> listStreamNames() {
+        return description.streams().stream().map(StreamDescription::name).toList();
+    }
+
+    /** Returns a modifiable map from stream name to the stream's part of {@code rows}. The table has a stream column. */
+    Map<String, Batch> groupByStream(Batch rows) {
+        int column = getTable().streamColumn();
+        Map<String, IntArrayList> indexesByStream = new HashMap<>();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            Object value = Values.readObject(rows.getColumn(column), row, getTable().schema().getType(column));
+            indexesByStream.computeIfAbsent(getStream(value).name(), _ -> new IntArrayList()).add(row);
+        }
+        Map<String, Batch> groups = new TreeMap<>();
+        indexesByStream.forEach((stream, indexes) -> groups.put(stream, rows.gather(indexes.elements(), indexes.size())));
+        return groups;
+    }
+
     /** Returns the named streams. Without names, it returns the table's only stream, or none if the rows must tell. */
     List<StreamDescription> selectStreams(List<String> names) {
         if (streamsByValue.isEmpty()) {
@@ -103,8 +124,8 @@ final class IngestTarget {
         });
     }
 
-    Source openSource(long maxUnacknowledgedBytes) throws InterruptedException {
-        return retryCall(() -> client.openSource(getTable().name(), maxUnacknowledgedBytes));
+    Source openSource(SourceOptions options) throws InterruptedException {
+        return retryCall(() -> client.openSource(getTable().name(), options));
     }
 
     private StreamStatus fetchStatus(StreamDescription stream) {

@@ -1,5 +1,8 @@
 package org.australis.connectors.ingest;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.australis.client.Source;
 import org.australis.connectors.input.InputReader;
@@ -19,13 +22,19 @@ final class StreamPump {
     private final IngestOptions options;
     private final Source source;
     private final IngestProgress progress;
+    private final SpoolRecovery recovery;
+    private final @Nullable RunDirectory directory;
+    private final List<String> unlistedStreams = new ArrayList<>();
+    private final RepeatedRowFilter repeatedRowFilter = new RepeatedRowFilter();
     private final SegmentCutter cutter;
     private final RowSorter sorter = new RowSorter(RowSorter.MAX_BYTES);
     private long sentBoundary = Timestamps.BEGINNING;
     private long paceStartTime = Timestamps.BEGINNING;
     private long paceStartNanos;
 
-    StreamPump(IngestTarget target, IngestOptions options, Source source, IngestProgress progress) {
+    StreamPump(IngestTarget target, IngestOptions options, Source source, IngestProgress progress, SpoolRecovery recovery, @Nullable RunDirectory directory) {
+        this.recovery = recovery;
+        this.directory = directory;
         this.target = target;
         this.options = options;
         this.source = source;
@@ -34,7 +43,11 @@ final class StreamPump {
     }
 
     void addStream(StreamDescription stream) throws InterruptedException {
-        cutter.addStream(stream, target.fetchCommittedFrontier(stream));
+        SpoolRecovery.ResumePoint point = recovery.resumeStream(stream.name(), target.fetchCommittedFrontier(stream));
+        cutter.addStream(stream, point.boundary());
+        sorter.addRows(point.rows());
+        repeatedRowFilter.addRecoveredRows(point.rows());
+        unlistedStreams.add(stream.name());
     }
 
     int getStreamCount() {
@@ -64,10 +77,17 @@ final class StreamPump {
                 }
             }
         }
+        if (cutter.getStreamCount() == 0) {
+            for (StreamDescription stream : target.selectStreams(recovery.openLatestSpool())) {
+                addStream(stream);
+            }
+            sendRowsBefore(sorter.getRowsEnd());
+        }
         if (options.close()) {
             sendSegments(Batch.EMPTY, Timestamps.END);
         }
         progress.waitForAcknowledgements();
+        recovery.deleteFinishedSpools(source, Timestamps.END);
         return sorter.getAddedRowCount();
     }
 
@@ -77,8 +97,20 @@ final class StreamPump {
                 addStream(target.getStream(cutter.readStreamValue(rows, row)));
             }
         }
-        sorter.addRows(rows);
+        Batch newRows = repeatedRowFilter.removeRepeatedRows(rows);
+        if (!newRows.isEmpty()) {
+            listNewStreams();
+            source.holdRows(newRows);
+            sorter.addRows(newRows);
+        }
         progress.addReadRows(rows.rowCount());
+    }
+
+    private void listNewStreams() {
+        if (directory != null && !unlistedStreams.isEmpty()) {
+            directory.addStreams(unlistedStreams);
+        }
+        unlistedStreams.clear();
     }
 
     /**
@@ -105,10 +137,13 @@ final class StreamPump {
             RowSorter.Release release = sorter.releaseRows(boundary, SEGMENT_BYTES);
             sendSegments(release.rows(), release.to());
         }
+        source.releaseHeldRows(sorter.getNextTime());
+        recovery.deleteFinishedSpools(source, sorter.getNextTime());
     }
 
     /** Nothing new is committed for a stream until the cluster has confirmed that the repeated input is identical. */
     private void sendSegments(Batch rows, long to) throws InterruptedException {
+        listNewStreams();
         for (SegmentCutter.Segment segment : cutter.cutSegments(rows, to)) {
             if (segment.endsResend()) {
                 progress.waitForAcknowledgements();
