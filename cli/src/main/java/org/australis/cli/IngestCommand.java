@@ -131,7 +131,7 @@ final class IngestCommand implements Callable<Integer> {
                 maxDisorder.toNanos(),
                 Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
                 close,
- noSpool ? null : Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")));
+                noSpool ? null : Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")));
         PrintWriter messages = spec.commandLine().getErr();
         try (AustralisClient client = cluster.connect("source");
                 RejectionLog rejections = rejectionOptions.openLog(paths, messages)) {

@@ -1,14 +1,12 @@
 package org.australis.cli;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.BufferedReader;
-import java.io.Writer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +27,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The ingest command, against a node in this JVM. Each test has its own table. */
 @Timeout(120)
@@ -163,10 +163,15 @@ class IngestCommandTest {
         try (Writer input = process.outputWriter(StandardCharsets.UTF_8)) {
             BufferedReader messages = process.errorReader(StandardCharsets.UTF_8);
             input.append(formatRows("1,1,10", "2,2,20")).flush();
-            assertThat(messages.lines().anyMatch(line -> line.contains("rows read 2,"))).isTrue();
+            assertThat(messages.lines().anyMatch(line -> line.contains("rows read 2,")))
+                    .isTrue();
             node.close();
-            input.append(formatRows("3,1,30", "5,1,50", "5,2,51", "5,2,51").replace("ts,id,n\n", "")).flush();
-            assertThat(messages.lines().anyMatch(line -> line.contains("rows read 6, sent 3, acknowledged 0") && line.contains("retrying"))).isTrue();
+            input.append(formatRows("3,1,30", "5,1,50", "5,2,51", "5,2,51").replace("ts,id,n\n", ""))
+                    .flush();
+            assertThat(messages.lines()
+                            .anyMatch(line ->
+                                    line.contains("rows read 6, sent 3, acknowledged 0") && line.contains("retrying")))
+                    .isTrue();
             process.toHandle().destroyForcibly();
         } finally {
             process.destroyForcibly().waitFor();
@@ -174,7 +179,10 @@ class IngestCommandTest {
         }
 
         String text = laterRows.isEmpty() ? formatRows() : formatRows(laterRows.split(" "));
-        assertThat(runWithInput(text, "ingest", table, "--close").assertSuccess().errors()).contains("3 unsent rows");
+        assertThat(runWithInput(text, "ingest", table, "--close")
+                        .assertSuccess()
+                        .errors())
+                .contains("3 unsent rows");
         assertThat(readRecord(table)).isEqualTo("1,11,10 2,12,20 1,11,30 1,11,50 2,12,51 2,12,51" + expectedSuffix);
         assertThat(directory.resolve("spool").resolve(table)).isEmptyDirectory();
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.australis.client.admin.AdminClient;
-import org.australis.client.source.SourceSender;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -115,7 +114,8 @@ public final class AustralisClient implements AutoCloseable {
             throw AustralisException.invalid(
                     "'" + definition.name() + "' is a reference table; it is loaded once and has no streams");
         }
-        Source source = loop.await(loop.process().compute(() -> new Source(loop, endpoint, definition, options, openResources::remove)));
+        Source source = loop.await(
+                loop.process().compute(() -> new Source(loop, endpoint, definition, options, openResources::remove)));
         openResources.put(source, source::close);
         return source;
     }

@@ -1,21 +1,18 @@
 package org.australis.client;
 
-import org.australis.runtime.LockedStorage;
-import org.australis.protocol.Endpoint;
-import org.australis.client.source.SourceJournal;
-import java.util.function.BiConsumer;
-import java.util.ArrayList;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.australis.client.source.SourceJournal;
 import org.australis.client.source.SourceSender;
-import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.admin.Futures;
+import org.australis.protocol.Endpoint;
+import org.australis.runtime.LockedStorage;
 import org.jspecify.annotations.Nullable;
 
 /** Sends segments to one table, and resends each until it is acknowledged. Thread-safe. */
@@ -48,7 +45,8 @@ public final class Source implements AutoCloseable {
             recoveredSegments.add(acknowledgement);
             quota.addSegment(byteCount, loop.process().submit(() -> acknowledgement));
         });
-        recoveryCompletion = loop.process().submit(() -> CompletableFuture.allOf(recoveredSegments.toArray(CompletableFuture<?>[]::new)));
+        recoveryCompletion = loop.process()
+                .submit(() -> CompletableFuture.allOf(recoveredSegments.toArray(CompletableFuture<?>[]::new)));
     }
 
     public TableDefinition getDefinition() {
@@ -102,7 +100,8 @@ public final class Source implements AutoCloseable {
      * {@link #getRecovery} returns them.
      */
     public void holdRows(Batch rows) {
-        quota.runBelowLimits(() -> writeJournal(rows.estimateBytes(), (target, callback) -> target.holdRows(rows, callback)));
+        quota.runBelowLimits(
+                () -> writeJournal(rows.estimateBytes(), (target, callback) -> target.holdRows(rows, callback)));
     }
 
     /** Declares that every held row before {@code time} has been passed to {@link #send}. */

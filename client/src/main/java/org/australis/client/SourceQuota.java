@@ -90,7 +90,8 @@ final class SourceQuota {
 
     private synchronized void requireOpen() {
         if (closed) {
-            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the source of '" + table + "' is closed");
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "the source of '" + table + "' is closed");
         }
     }
 

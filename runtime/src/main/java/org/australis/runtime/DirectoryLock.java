@@ -1,6 +1,5 @@
 package org.australis.runtime;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
 
 /** An exclusive lock on a data directory. The operating system releases it when the process ends. */
 final class DirectoryLock implements AutoCloseable {
@@ -41,7 +41,8 @@ final class DirectoryLock implements AutoCloseable {
             throw new UncheckedIOException("cannot lock the data directory " + path, exception);
         }
         throw new AustralisException(
-                AustralisException.Code.CONFLICT, "the data directory " + path + " is in use by a running node or source");
+                AustralisException.Code.CONFLICT,
+                "the data directory " + path + " is in use by a running node or source");
     }
 
     /** Locks an existing directory, or returns null if it is locked. */

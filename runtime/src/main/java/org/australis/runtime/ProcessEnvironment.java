@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -73,8 +72,7 @@ public final class ProcessEnvironment implements AutoCloseable {
         }
         TemporaryDirectory directory = TemporaryDirectory.create(Path.of(System.getProperty("java.io.tmpdir")));
         var identity = new TcpTransport.Identity(clientName, region, false);
-        return new ProcessEnvironment(
-                config, identity, directory.path(), BootMemory.NONE, directory::close);
+        return new ProcessEnvironment(config, identity, directory.path(), BootMemory.NONE, directory::close);
     }
 
     public Environment getEnvironment() {

@@ -50,7 +50,10 @@ record TemporaryDirectory(Path path, @Nullable DirectoryLock lock) implements Au
                     Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
             if (attributes.isDirectory()
                     && attributes.owner().equals(Files.getOwner(ownDirectory))
-                    && attributes.lastModifiedTime().toInstant().isBefore(Instant.now().minus(MIN_ORPHAN_AGE))) {
+                    && attributes
+                            .lastModifiedTime()
+                            .toInstant()
+                            .isBefore(Instant.now().minus(MIN_ORPHAN_AGE))) {
                 DirectoryLock lock = DirectoryLock.tryAcquire(directory);
                 if (lock != null) {
                     new TemporaryDirectory(directory, lock).close();

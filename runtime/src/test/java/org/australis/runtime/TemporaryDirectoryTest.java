@@ -24,7 +24,9 @@ class TemporaryDirectoryTest {
 
             TemporaryDirectory.create(parent).close();
 
-            assertThat(parent.toFile().listFiles()).containsExactlyInAnyOrder(unrelated.toFile(), running.path().toFile());
+            assertThat(parent.toFile().listFiles())
+                    .containsExactlyInAnyOrder(
+                            unrelated.toFile(), running.path().toFile());
         }
     }
 }

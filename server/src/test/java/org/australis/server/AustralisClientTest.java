@@ -1,6 +1,5 @@
 package org.australis.server;
 
-import org.australis.client.SourceOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
+import org.australis.client.SourceOptions;
 import org.australis.client.StreamWriter;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;

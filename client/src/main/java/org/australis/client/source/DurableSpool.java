@@ -81,10 +81,11 @@ final class DurableSpool implements Spool {
                 nextId = Math.max(nextId, checkpoint.firstId());
             }
             case SpoolRecord.Addition addition -> {
-                SegmentExtent previous =
-                        writtenEntries.isEmpty() ? SegmentExtent.NONE : writtenEntries.lastEntry().getValue().extent;
-                LoggedEntry entry =
-                        new LoggedEntry(addition.id(), addition.extent().shareStreams(previous), addition.rows().length);
+                SegmentExtent previous = writtenEntries.isEmpty()
+                        ? SegmentExtent.NONE
+                        : writtenEntries.lastEntry().getValue().extent;
+                LoggedEntry entry = new LoggedEntry(
+                        addition.id(), addition.extent().shareStreams(previous), addition.rows().length);
                 entry.location = location;
                 writtenEntries.put(entry.id, entry);
                 nextId = entry.id + 1;
@@ -127,7 +128,9 @@ final class DurableSpool implements Spool {
     private boolean tryWriteEntries() {
         try {
             // A file can be deleted only once it has a successor.
-            if (!fileStarted || files.getLastFileBytes() >= MAX_FILE_BYTES || (writeFailed && writtenEntries.isEmpty())) {
+            if (!fileStarted
+                    || files.getLastFileBytes() >= MAX_FILE_BYTES
+                    || (writeFailed && writtenEntries.isEmpty())) {
                 NavigableMap<Long, LoggedEntry> oldest = writtenEntries.isEmpty() ? unwrittenEntries : writtenEntries;
                 long firstId = oldest.isEmpty() ? nextId : oldest.firstKey();
                 files.startFile(new SpoolRecord.Checkpoint(firstId, acknowledgedBoundaries).encode());

@@ -1,7 +1,6 @@
 package org.australis.client.source;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -43,7 +42,12 @@ final class PendingSegment {
     SourceMessage.Segment createMessage(boolean live) {
         SegmentExtent extent = entry.extent();
         return new SourceMessage.Segment(
-                id, streams, extent.from(), extent.to(), live ? originNanos : SourceMessage.NO_ORIGIN, entry.readRows());
+                id,
+                streams,
+                extent.from(),
+                extent.to(),
+                live ? originNanos : SourceMessage.NO_ORIGIN,
+                entry.readRows());
     }
 
     /** Completes the future, with {@code refusal} if there is one. */

@@ -1,7 +1,7 @@
 package org.australis.client.source;
 
-import java.nio.charset.StandardCharsets;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -65,7 +65,8 @@ public final class SourceJournal {
 
     /** Releases the held batches whose rows are all before {@code time}, once the segments sent so far are durable. */
     public void releaseHeldRows(long time) {
-        List<HeldBatch> batches = heldBatches.stream().filter(batch -> batch.latestTime() < time).toList();
+        List<HeldBatch> batches =
+                heldBatches.stream().filter(batch -> batch.latestTime() < time).toList();
         if (heldBatches.removeIf(batch -> batch.latestTime() < time)) {
             segmentSpool.sync(() -> batches.forEach(batch -> batch.entry().release(false)));
         }

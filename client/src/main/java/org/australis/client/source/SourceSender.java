@@ -1,6 +1,5 @@
 package org.australis.client.source;
 
-import java.util.function.ObjIntConsumer;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -73,7 +73,9 @@ public final class SourceSender {
                 ? journal.getSegmentSpool()
                 : new TemporarySpool(
                         endpoint.storage(),
-                        SPOOL_ROOT + "/" + Long.toHexString(endpoint.environment().random().nextLong()));
+                        SPOOL_ROOT + "/"
+                                + Long.toHexString(
+                                        endpoint.environment().random().nextLong()));
         pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         if (journal != null) {
             journal.getSegmentSpool().listWrittenEntries().forEach(entry -> routeSegment(addSegment(entry, true)));
@@ -124,10 +126,10 @@ public final class SourceSender {
         channelsByRegion.values().forEach(PartitionChannel::close);
         List.copyOf(pendingSegments.values()).forEach(segment -> segment.complete(createClosedError()));
         if (journal != null) {
- journal.close();
- } else {
- spool.close();
- }
+            journal.close();
+        } else {
+            spool.close();
+        }
     }
 
     private PendingSegment createSegment(List<String> streams, long from, long to, Batch rows) {

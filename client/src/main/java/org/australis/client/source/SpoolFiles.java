@@ -97,7 +97,8 @@ final class SpoolFiles {
             return;
         }
         files.put(number, file);
-        long removedBytes = file.recover((position, payload) -> visitor.accept(new Location(number, position), payload));
+        long removedBytes =
+                file.recover((position, payload) -> visitor.accept(new Location(number, position), payload));
         if (removedBytes > 0) {
             LOG.warn("Removed {} torn or damaged bytes from the end of spool file {}", removedBytes, getPath(number));
         }

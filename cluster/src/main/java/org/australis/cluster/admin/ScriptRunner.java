@@ -92,6 +92,9 @@ final class ScriptRunner {
                                 streamStatements.alterStreams(castAll(group, Statement.AlterStream.class), snapshot));
             case Statement.AlterSite site ->
                 catalog.trySynchronize().thenCompose(snapshot -> streamStatements.alterSite(site, snapshot));
+            case Statement.ForceRecovery recovery ->
+                catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS)
+                        .thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
             case Statement.Show show ->
                 readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
             case Statement.ExplainQuery explain ->

@@ -97,6 +97,14 @@ final class StreamStatements {
                                 + counts.stream().mapToInt(Integer::intValue).sum())));
     }
 
+    CompletableFuture<List<StatementResult>> forceRecovery(
+            Statement.ForceRecovery statement, CatalogSnapshot snapshot) {
+        getStreamTable(statement.table(), statement.position(), snapshot);
+        return locateFailure(List.of(statement), streams.forceRecovery(statement.table(), statement.region()))
+                .thenApply(node -> List.of(StatementResults.createMessage("the copy of table '" + statement.table()
+                        + "' on " + node + " now counts as complete for region " + statement.region())));
+    }
+
     private static TableEntry getStreamTable(String name, Position position, CatalogSnapshot snapshot) {
         TableEntry table = position.locateErrors(() -> snapshot.get(TableEntry.KIND, name));
         if (table.definition().reference()) {

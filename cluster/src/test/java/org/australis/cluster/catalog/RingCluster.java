@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.Endpoints;
@@ -71,7 +72,10 @@ public final class RingCluster {
     }
 
     public Endpoint startClient(String name, String region) {
-        return Endpoints.create(
-                name, region, config, world.addProcess(name, region).start(), TOKEN, false, world::fail);
+        return createClientEndpoint(name, region, world.addProcess(name, region).start());
+    }
+
+    public Endpoint createClientEndpoint(String name, String region, Environment environment) {
+        return Endpoints.create(name, region, config, environment, TOKEN, false, world::fail);
     }
 }

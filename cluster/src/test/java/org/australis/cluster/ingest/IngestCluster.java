@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.InMemoryCatalog;
@@ -105,6 +106,13 @@ final class IngestCluster {
 
     Endpoint startClient(String region) {
         return ring.startClient("source-" + clientCount++, region);
+    }
+
+    /** Starts a client whose {@code main} runs again at each restart. */
+    SimulatedProcess startRestartableClient(String region, Consumer<Endpoint> main) {
+        SimulatedProcess process = world.addProcess("source-" + clientCount++, region);
+        process.start(environment -> main.accept(ring.createClientEndpoint(process.getName(), region, environment)));
+        return process;
     }
 
     <T> T await(CompletableFuture<T> future) {

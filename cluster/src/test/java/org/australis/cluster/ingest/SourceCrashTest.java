@@ -97,7 +97,9 @@ class SourceCrashTest {
         sender = new SourceSender(endpoint, TABLE, journal);
         sentBoundary = journal.getRecovery().boundaries().getOrDefault(STREAMS.getFirst(), 0L);
         assertThat(sentBoundary).isGreaterThanOrEqualTo(syncedBoundary);
-        assertThat(sentBoundary).isGreaterThanOrEqualTo(cluster.getCommittedFrontier(cluster.getMember(0).getName()));
+        assertThat(sentBoundary)
+                .isGreaterThanOrEqualTo(
+                        cluster.getCommittedFrontier(cluster.getMember(0).getName()));
         timer = endpoint.scheduler().scheduleRepeatedly(TICK, () -> {
             while (sentBoundary + TICK <= cluster.world.getTime()) {
                 long from = sentBoundary;
@@ -115,8 +117,11 @@ class SourceCrashTest {
         cluster.awaitConvergence(sentBoundary);
         cluster.world.runFor(SECOND);
         assertThat(sender.getUnacknowledgedBytes()).isZero();
-        assertThat(machine.getDisk().listFiles()).filteredOn(path -> !path.endsWith(".damaged")).hasSize(1);
-        assertThat(TestSite.formatRows(cluster.findView(cluster.getMember(2).getName()).read(BEGINNING, END)))
+        assertThat(machine.getDisk().listFiles())
+                .filteredOn(path -> !path.endsWith(".damaged"))
+                .hasSize(1);
+        assertThat(TestSite.formatRows(
+                        cluster.findView(cluster.getMember(2).getName()).read(BEGINNING, END)))
                 .isEqualTo(TestSite.formatRows(rowGenerator.generateRows(0, sentBoundary)));
     }
 }

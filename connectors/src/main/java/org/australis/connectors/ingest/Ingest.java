@@ -1,31 +1,32 @@
 package org.australis.connectors.ingest;
 
-import org.jspecify.annotations.Nullable;
-import org.australis.runtime.Directories;
-import org.australis.client.SourceOptions;
-import org.australis.core.AustralisException;
-import org.australis.core.time.Timestamps;
-import java.nio.file.Path;
 import java.io.IOException;
-import java.util.Set;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
+import org.australis.client.SourceOptions;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.runtime.Directories;
+import org.jspecify.annotations.Nullable;
 
 /** Sends inputs to one table of a cluster. It keeps trying while the cluster is unavailable. */
 public final class Ingest {
     private static final long MAX_UNACKNOWLEDGED_BYTES = 64L << 20;
     private static final long OUTCOME_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
-    private static final Set<AustralisException.Code> INPUT_ERROR_CODES = Set.of(AustralisException.Code.INVALID, AustralisException.Code.CONFLICT, AustralisException.Code.LIMIT_EXCEEDED);
+    private static final Set<AustralisException.Code> INPUT_ERROR_CODES = Set.of(
+            AustralisException.Code.INVALID, AustralisException.Code.CONFLICT, AustralisException.Code.LIMIT_EXCEEDED);
 
     private final IngestTarget target;
     private final IngestOptions options;

@@ -1,9 +1,9 @@
 package org.australis.connectors.ingest;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How input is sent.
@@ -22,4 +22,5 @@ public record IngestOptions(
         boolean unbounded,
         long maxDisorderNanos,
         double speed,
-        boolean close, @Nullable Path spoolRoot) {}
+        boolean close,
+        @Nullable Path spoolRoot) {}

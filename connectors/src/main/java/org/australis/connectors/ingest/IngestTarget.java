@@ -1,23 +1,23 @@
 package org.australis.connectors.ingest;
 
-import org.australis.core.value.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.TreeMap;
-import org.australis.client.SourceOptions;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
+import org.australis.client.SourceOptions;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
@@ -70,11 +70,15 @@ final class IngestTarget {
         int column = getTable().streamColumn();
         Map<String, IntArrayList> indexesByStream = new HashMap<>();
         for (int row = 0; row < rows.rowCount(); row++) {
-            Object value = Values.readObject(rows.getColumn(column), row, getTable().schema().getType(column));
-            indexesByStream.computeIfAbsent(getStream(value).name(), _ -> new IntArrayList()).add(row);
+            Object value = Values.readObject(
+                    rows.getColumn(column), row, getTable().schema().getType(column));
+            indexesByStream
+                    .computeIfAbsent(getStream(value).name(), _ -> new IntArrayList())
+                    .add(row);
         }
         Map<String, Batch> groups = new TreeMap<>();
-        indexesByStream.forEach((stream, indexes) -> groups.put(stream, rows.gather(indexes.elements(), indexes.size())));
+        indexesByStream.forEach(
+                (stream, indexes) -> groups.put(stream, rows.gather(indexes.elements(), indexes.size())));
         return groups;
     }
 

@@ -34,6 +34,7 @@ final class RepeatedRowFilter {
     }
 
     private static long[] hashRows(Batch rows) {
-        return RowHash.hashKeys(rows, IntStream.range(0, rows.columns().length).boxed().toList());
+        return RowHash.hashKeys(
+                rows, IntStream.range(0, rows.columns().length).boxed().toList());
     }
 }

@@ -28,14 +28,22 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     private static final String STREAM_LIST = "streams.v1";
 
     static RunDirectory selectNew(Path root, String table) {
-        String name = String.format(Locale.ROOT, "%013d-%08x", System.currentTimeMillis(), ThreadLocalRandom.current().nextInt());
+        String name = String.format(
+                Locale.ROOT,
+                "%013d-%08x",
+                System.currentTimeMillis(),
+                ThreadLocalRandom.current().nextInt());
         return new RunDirectory(root.resolve(encodeName(table)).resolve(name), Set.of());
     }
 
     /** Returns the directories of running and ended runs, newest first. */
     static List<RunDirectory> listExisting(Path root, String table) {
         try (Stream<Path> paths = Files.list(root.resolve(encodeName(table)))) {
-            return paths.filter(Files::isDirectory).sorted().map(RunDirectory::readStreamList).toList().reversed();
+            return paths.filter(Files::isDirectory)
+                    .sorted()
+                    .map(RunDirectory::readStreamList)
+                    .toList()
+                    .reversed();
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (IOException exception) {
@@ -50,7 +58,12 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     /** Lists {@code streams} durably. Call it before any of their rows is spooled. */
     void addStreams(List<String> streams) {
         try {
-            Files.write(path.resolve(STREAM_LIST), streams.stream().map(RunDirectory::encodeName).toList(), CREATE, APPEND, SYNC);
+            Files.write(
+                    path.resolve(STREAM_LIST),
+                    streams.stream().map(RunDirectory::encodeName).toList(),
+                    CREATE,
+                    APPEND,
+                    SYNC);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write to the spool directory " + path, exception);
         }

@@ -23,7 +23,11 @@ import org.australis.core.time.Timestamps;
 final class SpoolRecovery implements AutoCloseable {
     /** {@code heldRows} has the rows of the streams that this run has not resumed. All held rows end at {@code heldEnd}. */
     private record OpenSpool(
-            RunDirectory directory, Source source, CompletableFuture<Void> completion, Map<String, Batch> heldRows, long heldEnd) {}
+            RunDirectory directory,
+            Source source,
+            CompletableFuture<Void> completion,
+            Map<String, Batch> heldRows,
+            long heldEnd) {}
 
     /** Where a stream continues, and the recovered rows from there on. */
     record ResumePoint(long boundary, Batch rows) {}
@@ -78,6 +82,7 @@ final class SpoolRecovery implements AutoCloseable {
                     && spool.heldRows().isEmpty()
                     && spool.heldEnd() <= sentTime) {
                 source.sync();
+                spool.source().sync();
                 openSpools.remove(spool);
                 spool.directory().deleteFiles();
                 spool.source().close();
@@ -118,8 +123,10 @@ final class SpoolRecovery implements AutoCloseable {
         SourceJournal.Recovery recovery = source.getRecovery();
         recovery.boundaries().forEach((stream, boundary) -> boundaries.merge(stream, boundary, Math::max));
         Map<String, Batch> heldRows = target.getTable().streamColumn() >= 0
- ? target.groupByStream(recovery.heldRows()) : new HashMap<>(Map.of(listStreams(directory).getFirst(), recovery.heldRows()));
-        heldRows.replaceAll((stream, rows) -> rows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END));
+                ? target.groupByStream(recovery.heldRows())
+                : new HashMap<>(Map.of(listStreams(directory).getFirst(), recovery.heldRows()));
+        heldRows.replaceAll(
+                (stream, rows) -> rows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END));
         heldRows.values().removeIf(Batch::isEmpty);
         Batch allRows = Batch.concatenate(List.copyOf(heldRows.values()));
         long heldEnd = Arrays.stream(allRows.times(), 0, allRows.rowCount())

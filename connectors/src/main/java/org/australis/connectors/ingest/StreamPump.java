@@ -1,6 +1,5 @@
 package org.australis.connectors.ingest;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +11,7 @@ import org.australis.connectors.input.RowSorter;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.jspecify.annotations.Nullable;
 
 /** Moves rows from a reader through a sorter to a source. It sets a boundary at most every 50 ms, unless it is behind. */
 final class StreamPump {
@@ -32,7 +32,13 @@ final class StreamPump {
     private long paceStartTime = Timestamps.BEGINNING;
     private long paceStartNanos;
 
-    StreamPump(IngestTarget target, IngestOptions options, Source source, IngestProgress progress, SpoolRecovery recovery, @Nullable RunDirectory directory) {
+    StreamPump(
+            IngestTarget target,
+            IngestOptions options,
+            Source source,
+            IngestProgress progress,
+            SpoolRecovery recovery,
+            @Nullable RunDirectory directory) {
         this.recovery = recovery;
         this.directory = directory;
         this.target = target;
@@ -77,7 +83,7 @@ final class StreamPump {
                 }
             }
         }
-        if (cutter.getStreamCount() == 0) {
+        if (cutter.getStreamCount() == 0 && options.unbounded()) {
             for (StreamDescription stream : target.selectStreams(recovery.openLatestSpool())) {
                 addStream(stream);
             }

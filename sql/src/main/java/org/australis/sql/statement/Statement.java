@@ -43,6 +43,9 @@ public sealed interface Statement {
     record AlterSite(
             Position position, String site, @Nullable String table, StreamAction action) implements Statement {}
 
+    /** ALTER TABLE ... FORCE RECOVERY IN REGION: overrides the trust rule of an ingest partition. */
+    record ForceRecovery(Position position, String table, String region) implements Statement {}
+
     /** CREATE VIEW. A catalog stores {@code select.text()}. */
     record CreateView(Position position, String name, SqlText select) implements Statement {}
 

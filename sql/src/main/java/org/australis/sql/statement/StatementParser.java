@@ -167,7 +167,12 @@ public final class StatementParser {
             String table = cursor.acceptTokens("INTO") ? parseObjectName("table") : null;
             return new Statement.AlterSite(position, site, table, parseKeyword(Statement.StreamAction.values()));
         }
-        throw cursor.createSyntaxError("STREAM or SITE");
+        if (cursor.acceptTokens("TABLE")) {
+            String table = parseObjectName("table");
+            List.of("FORCE", "RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
+            return new Statement.ForceRecovery(position, table, parseStreamName("region"));
+        }
+        throw cursor.createSyntaxError("STREAM, SITE or TABLE");
     }
 
     private Statement parseDrop(Position position) {

@@ -91,6 +91,10 @@ class StatementParserTest {
                 .isEqualTo(new Statement.CreateStream(START, "B7", "t", "r05", "24", new StartOption.Earliest(), true));
         assertThat(parseStatement("ALTER STREAM '7' INTO t PAUSE"))
                 .isEqualTo(new Statement.AlterStream(START, "7", "t", Statement.StreamAction.PAUSE));
+        assertThat(parseStatement("ALTER TABLE T FORCE RECOVERY IN REGION 'r05'"))
+                .isInstanceOf(Statement.ForceRecovery.class)
+                .extracting("table", "region")
+                .containsExactly("t", "r05");
         assertThat(parseStatement("ALTER SITE '24' CLOSE"))
                 .isEqualTo(new Statement.AlterSite(START, "24", null, Statement.StreamAction.CLOSE));
         assertThat(parseStatement("DROP QUERY q PURGE")).isEqualTo(new Statement.DropQuery(START, "q", false, true));
