@@ -1,11 +1,17 @@
 package org.australis.cli;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
-import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.wan.WanProfile;
 import org.australis.runtime.ClusterDirectory;
+import org.australis.runtime.DeploymentWriter;
+import org.australis.runtime.Inventory;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -13,8 +19,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** Creates a cluster directory for nodes that the user starts with {@code node}. */
-@Command(name = "init", description = "Create cluster.yaml and admin.token for nodes on loopback.")
-final class InitCommand implements Runnable {
+@Command(name = "init", description = "Create the configuration, certificate authority and credentials of a cluster.")
+final class InitCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -33,22 +39,72 @@ final class InitCommand implements Runnable {
             description = "Each node takes two consecutive ports from here on. Default: ${DEFAULT-VALUE}.")
     int firstPort = 7400;
 
+    @Option(names = "--tls", description = "Use TLS on loopback too. With --inventory, TLS is always used.")
+    boolean tls;
+
+    @Option(
+            names = "--inventory",
+            paramLabel = "FILE",
+            description = "A YAML list of each node's name, region and host. Without it, the nodes are on loopback.")
+    @Nullable
+    Path inventoryFile;
+
+    @Option(
+            names = "--update",
+            description = "Apply --inventory to an existing directory and renew the node certificates.")
+    boolean update;
+
     @Override
-    public void run() {
+    public Integer call() throws IOException {
         ClusterDirectory directory = cluster.getDirectory();
-        if (directory.exists()) {
+        if (update && inventoryFile == null) {
+            throw AustralisException.invalid("--update needs --inventory");
+        }
+        if (directory.exists() && !update) {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
                     directory.getConfigFile() + " already exists; choose another directory with --cluster");
         }
-        ClusterConfig config = new LocalClusterOptions(regionCount, nodesPerRegion, WanProfile.OFF)
+        if (inventoryFile == null) {
+            createLoopbackCluster(directory);
+        } else {
+            createDeployment(directory, inventoryFile);
+        }
+        return 0;
+    }
+
+    private void createLoopbackCluster(ClusterDirectory directory) throws IOException {
+        NodeProcessOptions processOptions = new NodeProcessOptions();
+        processOptions.tls = tls;
+        ClusterConfig config = processOptions
+                .createClusterOptions(regionCount, nodesPerRegion, WanProfile.OFF)
                 .createConfig(IntStream.iterate(firstPort, port -> port + 1).iterator());
         directory.write(config);
+        if (!tls) {
+            // With these, changing the URLs to https:// turns TLS on.
+            directory.getCredentials().issueCertificates(config);
+        }
         spec.commandLine().getErr().println("Created " + directory.getConfigFile() + ". Start the nodes with:");
         for (ClusterConfig.Node node : config.nodes()) {
             spec.commandLine()
                     .getOut()
                     .println("australis node --cluster " + directory.path() + " --name " + node.name());
         }
+    }
+
+    private void createDeployment(ClusterDirectory directory, Path inventory) throws IOException {
+        for (String option : List.of("--regions", "--nodes-per-region", "--first-port")) {
+            if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+                throw AustralisException.invalid(option + " cannot be combined with --inventory");
+            }
+        }
+        directory.write(
+                Inventory.readConfig(inventory, update ? directory.readConfig().catalogVoters() : List.of()));
+        Path root = DeploymentWriter.writeDirectories(directory);
+        spec.commandLine()
+                .getErr()
+                .println("Created " + directory.getConfigFile() + ". Copy each directory in " + root.resolve("nodes")
+                        + " to /var/lib/australis on its host, and " + root.resolve("client")
+                        + " to the clients. Keep ca.key and admin.token here.");
     }
 }

@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
             IngestCommand.class,
             SubscribeCommand.class,
             StatusCommand.class,
+            TokenCommand.class,
             InitCommand.class,
             NodeCommand.class,
             DemoCommand.class,

@@ -27,6 +27,11 @@ final class NodeProcessOptions {
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An option for each node's JVM. Repeatable.")
     List<String> jvmOptions = new ArrayList<>();
 
+    // Runs the code path of a deployment. It is off because loopback needs no encryption and HTTP clients would need
+    // ca.crt; turn it on to rehearse or measure a deployment. See journal/security.md.
+    @Option(names = "--tls", description = "Use TLS and node certificates, as a deployment does.")
+    boolean tls;
+
     LocalClusterOptions createClusterOptions(int regionCount, int nodesPerRegion, WanProfile profile) {
         return new LocalClusterOptions(
                 regionCount,
@@ -36,6 +41,7 @@ final class NodeProcessOptions {
                 heapMebibytes != null
                         ? heapMebibytes
                         : LocalClusterOptions.chooseHeapMebibytes(regionCount * nodesPerRegion),
-                jvmOptions);
+                jvmOptions,
+                tls);
     }
 }

@@ -17,8 +17,12 @@ import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.security.BearerToken;
+import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ProcessEnvironment;
+import org.australis.runtime.security.SecretFiles;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until
@@ -54,7 +58,8 @@ public final class AustralisClient implements AutoCloseable {
     /** Presents {@code token} instead of the directory's {@code admin.token}. */
     public static AustralisClient connect(ClusterDirectory directory, String region, String clientName, String token) {
         ClusterConfig config = directory.readConfig();
-        ProcessEnvironment process = ProcessEnvironment.startClient(config, clientName, region);
+        ProcessEnvironment process = ProcessEnvironment.startClient(
+                config, clientName, region, directory.getCredentials().loadTlsContext(config, null));
         ClientLoop loop = new ClientLoop(process);
         Endpoint endpoint = loop.await(process.compute(() -> {
             Environment environment = process.getEnvironment();
@@ -90,6 +95,26 @@ public final class AustralisClient implements AutoCloseable {
 
     public QueryDescription describeQuery(String query) {
         return loop.call(() -> admin.describeQuery(query));
+    }
+
+    /**
+     * Creates a token and returns its text, which the cluster does not store.
+     *
+     * @param sites the sites of an ingest token, or empty for all
+     */
+    public String createToken(String name, Role role, List<String> sites) {
+        String secret = SecretFiles.generateSecret();
+        Principal token = new Principal(name, role, sites, BearerToken.hashSecret(secret));
+        return BearerToken.formatText(loop.call(() -> admin.createToken(token)), secret);
+    }
+
+    public List<Principal> listTokens() {
+        return loop.call(admin::listTokens).tokens();
+    }
+
+    /** Revokes a token. Each node closes the token's connections when its copy of the catalog has the change. */
+    public void revokeToken(String name) {
+        loop.call(() -> admin.revokeToken(name));
     }
 
     /** Loads the whole content of a reference table. {@link RowBuffer} builds the rows from Java values. */

@@ -29,6 +29,18 @@ final class ClusterConfigValidator {
             validateNode(node);
             require(nodeNames.add(node.name()), "node '" + node.name() + "' is listed twice");
         }
+        for (ClusterConfig.Node node : config.nodes()) {
+            require(
+                    node.url().startsWith("https:") == config.usesTls(),
+                    "the nodes' URLs must be all http:// or all https://");
+            for (String host :
+                    List.of(node.host(), ListenAddresses.parseHttpAddress(node).getHostString())) {
+                require(
+                        config.usesTls() || ListenAddresses.isLoopback(host),
+                        "host '" + host + "' of node '" + node.name()
+                                + "' is not a loopback address, so the cluster needs TLS; create it with 'australis init --inventory'");
+            }
+        }
         List<String> voters = config.catalogVoters();
         require(voters != null && !voters.isEmpty(), "'catalog_voters' must list at least one node");
         for (String voter : voters) {

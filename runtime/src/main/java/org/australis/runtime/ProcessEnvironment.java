@@ -12,6 +12,8 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.runtime.security.TlsContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real {@link Environment} of one node or client, on one thread. This class is thread-safe; the environment is for
@@ -50,10 +52,16 @@ public final class ProcessEnvironment implements AutoCloseable {
         loop.start();
     }
 
-    /** Locks a node's data directory and starts its loop. */
+    /** Starts a node of a cluster without TLS. */
     public static ProcessEnvironment startNode(ClusterConfig config, String nodeName, Path dataDirectory) {
+        return startNode(config, nodeName, dataDirectory, null);
+    }
+
+    /** Locks a node's data directory and starts its loop. */
+    public static ProcessEnvironment startNode(
+            ClusterConfig config, String nodeName, Path dataDirectory, @Nullable TlsContext tls) {
         var identity =
-                new TcpTransport.Identity(nodeName, config.getNode(nodeName).region(), true);
+                new TcpTransport.Identity(nodeName, config.getNode(nodeName).region(), true, tls);
         DirectoryLock lock = DirectoryLock.acquire(dataDirectory);
         return new ProcessEnvironment(
                 config,
@@ -63,15 +71,21 @@ public final class ProcessEnvironment implements AutoCloseable {
                 lock::close);
     }
 
-    /** Starts a client's loop. Its storage is a temporary directory, which is deleted on close. */
+    /** Starts a client of a cluster without TLS. */
     public static ProcessEnvironment startClient(ClusterConfig config, String clientName, String region) {
+        return startClient(config, clientName, region, null);
+    }
+
+    /** Starts a client's loop. Its storage is a temporary directory, which is deleted on close. */
+    public static ProcessEnvironment startClient(
+            ClusterConfig config, String clientName, String region, @Nullable TlsContext tls) {
         if (!config.listRegions().contains(region)) {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND,
                     "the cluster has no region '" + region + "'; its regions are " + config.listRegions());
         }
         TemporaryDirectory directory = TemporaryDirectory.create(Path.of(System.getProperty("java.io.tmpdir")));
-        var identity = new TcpTransport.Identity(clientName, region, false);
+        var identity = new TcpTransport.Identity(clientName, region, false, tls);
         return new ProcessEnvironment(config, identity, directory.path(), BootMemory.NONE, directory::close);
     }
 

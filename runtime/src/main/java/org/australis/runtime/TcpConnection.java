@@ -6,24 +6,37 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.netty.util.concurrent.Future;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
+import org.australis.runtime.security.TlsContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A TCP connection whose frames are a big-endian int32 length and that many bytes. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty reports a failed write or close to exceptionCaught.
 final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implements Transport.Connection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TcpConnection.class);
     private static final int BULK_FRAME_BYTES = 256 << 10;
     /** How long a closed connection may keep sending its queued frames. */
     private static final long LINGER_NANOS = 5 * Timestamps.SECOND;
 
     private final NettyEventLoop loop;
     private final Runnable flushTask = this::flush;
+    private final FrameDecoder decoder = new FrameDecoder();
+    private String certifiedName = "";
     private @Nullable Channel channel;
     private @Nullable BackgroundInbox backgroundInbox;
     /** Null once the connection is closed. */
@@ -42,10 +55,50 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     void attach(Channel newChannel) {
         channel = newChannel;
-        int maxLength = Integer.BYTES + Transport.MAX_FRAME_BYTES;
-        newChannel
-                .pipeline()
-                .addLast(new LengthFieldBasedFrameDecoder(maxLength, 0, Integer.BYTES, 0, Integer.BYTES), this);
+        newChannel.pipeline().addLast(decoder, this);
+    }
+
+    boolean isAbandoned() {
+        return handler == null;
+    }
+
+    /** Starts TLS on an accepted connection. No frame arrives before the handshake has finished. */
+    void acceptTls(SslHandler tlsHandler) {
+        startTls(tlsHandler).addListener(handshake -> {
+            if (handshake.cause() instanceof SSLException error) {
+                LOGGER.warn(
+                        "Refusing the connection of {}: {}",
+                        Objects.requireNonNull(channel).remoteAddress(),
+                        describeError(error));
+            }
+        });
+    }
+
+    /** Starts TLS on an outgoing connection, and reports the connection once the peer has proved to be {@code nodeName}. */
+    void connectTls(SslHandler tlsHandler, String nodeName) {
+        startTls(tlsHandler).addListener(handshake -> {
+            Throwable error = handshake.cause();
+            if (certifiedName.equals(nodeName)) {
+                reportConnect();
+            } else if (error == null) {
+                closeAndNotify(
+                        target -> target.onVerificationFailure("its certificate is that of '" + certifiedName + "'"));
+            } else if (error instanceof SSLException && !(error instanceof SslHandshakeTimeoutException)) {
+                closeAndNotify(target -> target.onVerificationFailure(describeError(error)));
+            } else {
+                reportFailure(error);
+            }
+        });
+    }
+
+    @Override
+    public String getCertifiedName() {
+        return certifiedName;
+    }
+
+    @Override
+    public void limitFirstFrame(int maxBytes) {
+        decoder.limitFirstFrame(maxBytes);
     }
 
     /** Passes an accepted connection to {@code acceptor}, before its first frame. */
@@ -78,7 +131,10 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (error instanceof OutOfMemoryError || error.getCause() instanceof OutOfMemoryError) {
             loop.fail(error);
         }
-        reportClose(Objects.requireNonNullElse(error.getMessage(), error.toString()));
+        if (error instanceof TooLongFrameException && channel != null) {
+            LOGGER.warn("Closing the connection of {}: {}", channel.remoteAddress(), error.getMessage());
+        }
+        reportClose(describeError(error));
     }
 
     @Override
@@ -159,13 +215,36 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         });
     }
 
+    private Future<Channel> startTls(SslHandler tlsHandler) {
+        ChannelPipeline pipeline = Objects.requireNonNull(channel).pipeline();
+        pipeline.addBefore(pipeline.context(decoder).name(), "tls", tlsHandler);
+        return tlsHandler
+                .handshakeFuture()
+                .addListener(handshake ->
+                        certifiedName = handshake.isSuccess() ? TlsContext.getCertifiedName(tlsHandler) : "");
+    }
+
+    private static String describeError(Throwable error) {
+        if (error instanceof NotSslRecordException) {
+            // The peer's bytes may hold a token, so no message that could quote them is passed on.
+            return "the peer does not use TLS";
+        }
+        return error.getCause() != null
+                ? describeError(error.getCause())
+                : Objects.requireNonNullElse(error.getMessage(), error.toString());
+    }
+
     private void reportClose(String cause) {
+        closeAndNotify(target -> target.onClose(cause));
+    }
+
+    private void closeAndNotify(Consumer<Transport.Handler> notification) {
         queueEvent(0, () -> {
             Transport.Handler closedHandler = handler;
             connected = false;
             close();
             if (closedHandler != null) {
-                closedHandler.onClose(cause);
+                notification.accept(closedHandler);
             }
         });
     }

@@ -10,38 +10,68 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Transport;
+import org.australis.runtime.security.TlsContext;
 import org.jspecify.annotations.Nullable;
 
-/** The transport over TCP, directly or through the SOCKS5 port of the caller's region. */
+/** The transport over TCP or TLS, directly or through the SOCKS5 port of the caller's region. */
 final class TcpTransport implements Transport {
     /** Together these bound the bytes that one poll reads from one connection. */
     private static final int MAX_READ_BYTES = 64 << 10;
 
     private static final int MAX_READS_PER_POLL = 4;
 
+    private static final int MAX_INBOUND_CONNECTION_COUNT = 8192;
+
+    private final HostResolver resolver = new HostResolver();
     private final NettyEventLoop loop;
     private final ClusterConfig config;
     private final Identity identity;
 
-    /** The local node or client. */
-    record Identity(String name, String region, boolean isNode) {}
+    /** The local node or client. {@code tls} is null in a cluster without TLS. */
+    record Identity(
+            String name,
+            String region,
+            boolean isNode,
+            @Nullable TlsContext tls) {}
 
     TcpTransport(NettyEventLoop loop, ClusterConfig config, Identity identity) {
+        if (config.usesTls() && identity.tls() == null) {
+            throw new IllegalArgumentException("the cluster uses TLS, but " + identity.name() + " has no TlsContext");
+        }
         this.loop = loop;
         this.config = config;
         this.identity = identity;
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The callback handles a failed lookup.
     public Connection connect(String nodeName, Handler handler) {
         ClusterConfig.Node node = config.getNode(nodeName);
-        Socks5ProxyHandler proxy = createProxyHandler(node);
         TcpConnection connection = new TcpConnection(loop);
         connection.setHandler(handler);
+        CompletableFuture<InetAddress> lookup = resolver.resolveHost(node.host());
+        Runnable continuation = () -> {
+            if (lookup.isCompletedExceptionally()) {
+                connection.reportFailure(lookup.exceptionNow());
+            } else if (!connection.isAbandoned()) {
+                openChannel(connection, node, lookup.resultNow());
+            }
+        };
+        if (lookup.isDone()) {
+            continuation.run();
+        } else {
+            lookup.whenComplete((_, _) -> loop.post(continuation));
+        }
+        return connection;
+    }
+
+    private void openChannel(TcpConnection connection, ClusterConfig.Node node, InetAddress address) {
+        Socks5ProxyHandler proxy = createProxyHandler(node);
         ChannelFuture attempt = new Bootstrap()
                 .group(loop.getIoLoop())
                 .channel(NettyTransports.getSocketChannelClass())
@@ -51,39 +81,50 @@ final class TcpTransport implements Transport {
                     }
                     connection.attach(channel);
                 }))
-                .connect(node.host(), node.port());
+                .connect(address, node.port());
+        TlsContext tls = identity.tls();
+        Runnable startProtocol = tls == null
+                ? connection::reportConnect
+                : () -> connection.connectTls(tls.createDialerHandler(attempt.channel()), node.name());
         attempt.addListener(_ -> {
             if (!attempt.isSuccess()) {
                 connection.reportFailure(attempt.cause());
             } else if (proxy == null) {
-                connection.reportConnect();
+                startProtocol.run();
             }
         });
         if (proxy != null) {
             proxy.connectFuture().addListener(handshake -> {
                 if (handshake.isSuccess()) {
-                    connection.reportConnect();
+                    startProtocol.run();
                 } else {
                     connection.reportFailure(handshake.cause());
                 }
             });
         }
-        return connection;
     }
 
     @Override
     public void listen(Function<Connection, Handler> acceptor) {
         ClusterConfig.Node node = config.getNode(identity.name());
+        TlsContext tls = identity.tls();
+        ConnectionLimiter limiter = new ConnectionLimiter(MAX_INBOUND_CONNECTION_COUNT);
         ChannelFuture binding = new ServerBootstrap()
                 .group(loop.getIoLoop())
                 .channel(NettyTransports.getServerSocketChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(createInitializer(channel -> {
+                    if (!limiter.tryAdmit(channel)) {
+                        return;
+                    }
                     TcpConnection connection = new TcpConnection(loop);
                     connection.attach(channel);
+                    if (tls != null) {
+                        connection.acceptTls(tls.createAcceptorHandler(channel));
+                    }
                     connection.accept(acceptor);
                 }))
-                .bind(ListenAddresses.resolveLoopback(node.host(), node.port()));
+                .bind(ListenAddresses.selectAddress(node.host(), node.port(), tls != null));
         // Netty binds in a task of its own. Running it now makes a failure an exception of this call.
         while (!binding.isDone()) {
             loop.getIoLoop().runNonBlockingTasks(0);

@@ -22,7 +22,9 @@ import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.admin.HedgedCall;
 import org.australis.protocol.admin.RemoteScript;
+import org.australis.protocol.admin.TokenMethods;
 import org.australis.protocol.rpc.RpcMethod;
+import org.australis.protocol.security.Principal;
 
 /**
  * Calls {@link AdminMethods} on whichever node answers, preferring the client's region. Call it on the endpoint's event
@@ -68,15 +70,30 @@ public final class AdminClient {
         return callIdempotent(AdminMethods.GET_STATUS, new NameRequest(query));
     }
 
+    /** Returns a catalog version that includes the token. */
+    public CompletableFuture<Long> createToken(Principal token) {
+        return callIdempotent(TokenMethods.CREATE_TOKEN, token);
+    }
+
+    public CompletableFuture<TokenMethods.TokenList> listTokens() {
+        return callIdempotent(TokenMethods.LIST_TOKENS, new TokenMethods.ListRequest());
+    }
+
+    public CompletableFuture<Long> revokeToken(String name) {
+        return selectNode()
+                .thenCompose(node ->
+                        endpoint.rpc().call(node, TokenMethods.REVOKE_TOKEN, new NameRequest(name), TIMEOUT_NANOS));
+    }
+
     /** The call is hedged by a ping, so that a slow answer does not make several nodes do the same work. */
-    private <R> CompletableFuture<R> callIdempotent(RpcMethod<NameRequest, R> method, NameRequest request) {
+    private <Q, R> CompletableFuture<R> callIdempotent(RpcMethod<Q, R> method, Q request) {
         CompletableFuture<R> result = new CompletableFuture<>();
         sendIdempotent(method, request, endpoint.monotonicNanos() + TIMEOUT_NANOS, result);
         return result;
     }
 
-    private <R> void sendIdempotent(
-            RpcMethod<NameRequest, R> method, NameRequest request, long deadlineNanos, CompletableFuture<R> result) {
+    private <Q, R> void sendIdempotent(
+            RpcMethod<Q, R> method, Q request, long deadlineNanos, CompletableFuture<R> result) {
         Futures.addCallbacks(
                 selectNode(),
                 node -> Futures.addCallbacks(

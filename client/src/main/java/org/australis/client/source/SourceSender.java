@@ -95,8 +95,8 @@ public final class SourceSender {
 
     /**
      * Sends all rows that {@code streams} have in {@code [from, to)}. The future completes when every ingest member has
-     * synced them, and fails with INVALID, NOT_FOUND, LIMIT_EXCEEDED or CONFLICT if they are refused. Cancelling it stops
-     * the resending; the segment may still be committed.
+     * synced them, and fails with INVALID, NOT_FOUND, LIMIT_EXCEEDED, CONFLICT, FORBIDDEN or UNAUTHORIZED if they are
+     * refused. Cancelling it stops the resending; the segment may still be committed.
      *
      * @param streams of one region
      * @param from {@code Timestamps.BEGINNING} for the start of the streams
@@ -245,6 +245,9 @@ public final class SourceSender {
         if (error != null && error.code() == AustralisException.Code.UNAVAILABLE) {
             LOG.debug("Cannot describe table {}: {}", table, error.getMessage());
             return;
+        }
+        if (error != null && error.code() == AustralisException.Code.UNAUTHORIZED) {
+            List.copyOf(pendingSegments.values()).forEach(segment -> segment.complete(error));
         }
         channelsByRegion.forEach((region, channel) -> {
             if (!channel.hasResponsivePrimary()) {

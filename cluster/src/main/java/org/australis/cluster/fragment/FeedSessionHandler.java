@@ -5,6 +5,7 @@ import org.australis.core.wire.WireReader;
 import org.australis.protocol.exchange.LiveBroadcaster;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedRequest;
+import org.australis.protocol.security.Role;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,13 @@ final class FeedSessionHandler implements SessionHandler {
 
     @Override
     public void onMessage(Session session, WireReader message) {
-        switch (FeedRequest.read(message)) {
+        FeedRequest feedRequest = FeedRequest.read(message);
+        if (session.getPrincipal().role() != Role.NODE && !isPermittedForClient(feedRequest)) {
+            onClose(session);
+            session.close();
+            return;
+        }
+        switch (feedRequest) {
             case FeedRequest.Subscribe request -> {
                 FeedProvider provider = host.findProvider(request.feed(), request.from());
                 if (provider == null || broadcaster != null) {
@@ -54,6 +61,12 @@ final class FeedSessionHandler implements SessionHandler {
                 }
             }
         }
+    }
+
+    /** A client reads the output of a query. The feeds between stages, and checkpoints, which allow trimming, are for nodes. */
+    private boolean isPermittedForClient(FeedRequest request) {
+        return (request instanceof FeedRequest.Subscribe subscribe && host.isQueryOutput(subscribe.feed()))
+                || (request instanceof FeedRequest.Fetch fetch && host.isQueryOutput(fetch.feed()));
     }
 
     @Override

@@ -87,6 +87,14 @@ public final class FragmentHost {
         };
     }
 
+    boolean isQueryOutput(FeedId feed) {
+        DeployedQuery query = queries.get(feed.queryId());
+        return query != null
+                && feed instanceof FeedId.Stage stage
+                && stage.stage() == query.getEntry().stages().size() - 1
+                && stage.consumerPartition() == 0;
+    }
+
     void recordConsumerCheckpoint(FeedId feed, String consumerNode, long time) {
         DeployedQuery query = queries.get(feed.queryId());
         if (query != null) {

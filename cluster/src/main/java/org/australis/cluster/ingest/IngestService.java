@@ -22,6 +22,7 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.cluster.security.SiteAuthorizer;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.schema.TableDefinition;
@@ -68,7 +69,10 @@ public final class IngestService implements LocalPartitions {
 
     public void start() {
         endpoint.messenger().listen(Service.INGEST_REPLICATION, _ -> new PeerAcceptor(router));
-        endpoint.messenger().listen(Service.SOURCE, _ -> new SourceAcceptor(router));
+        endpoint.messenger()
+                .listen(
+                        Service.SOURCE,
+                        session -> new SourceAcceptor(router, new SiteAuthorizer(catalog, session.getPrincipal())));
         Rpc rpc = endpoint.rpc();
         rpc.register(Probes.PROBE, this::handleProbe);
         rpc.register(

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.VoterSelector;
 import org.australis.lab.wan.WanProfile;
 
 /**
@@ -22,13 +23,14 @@ public record LocalClusterOptions(
         WanProfile wanProfile,
         long uplinkBitsPerSecond,
         int heapMebibytes,
-        List<String> jvmOptions) {
+        List<String> jvmOptions,
+        boolean tls) {
     private static final int MAX_SMALL_NODE_COUNT = 64;
     public static final int DEFAULT_HEAP_MEBIBYTES = 256;
     public static final long DEFAULT_UPLINK_BITS_PER_SECOND = 10_000_000_000L;
 
     private static final int MAX_NODE_COUNT = 1000;
-    private static final int MAX_VOTER_COUNT = 5;
+
     private static final int MIN_HEAP_MEBIBYTES = 64;
 
     public LocalClusterOptions {
@@ -41,6 +43,17 @@ public record LocalClusterOptions(
                     "a heap of " + heapMebibytes + " MiB is below the minimum of " + MIN_HEAP_MEBIBYTES + " MiB");
         }
         jvmOptions = List.copyOf(jvmOptions);
+    }
+
+    /** Uses no TLS. */
+    public LocalClusterOptions(
+            int regionCount,
+            int nodesPerRegion,
+            WanProfile wanProfile,
+            long uplinkBitsPerSecond,
+            int heapMebibytes,
+            List<String> jvmOptions) {
+        this(regionCount, nodesPerRegion, wanProfile, uplinkBitsPerSecond, heapMebibytes, jvmOptions, false);
     }
 
     /** Uses the default uplink and JVM settings. */
@@ -78,30 +91,13 @@ public record LocalClusterOptions(
             for (int nodeIndex = 0; nodeIndex < nodesPerRegion; nodeIndex++) {
                 String name = formatNodeName(regionIndex, nodeIndex);
                 nodes.add(new ClusterConfig.Node(
-                        name, region, host, ports.next(), "http://" + host + ":" + ports.next()));
+                        name, region, host, ports.next(), (tls ? "https://" : "http://") + host + ":" + ports.next()));
             }
             if (wanProfile != WanProfile.OFF) {
                 socksPorts.put(region, ports.next());
             }
         }
-        return new ClusterConfig(nodes, selectVoters(), socksPorts);
-    }
-
-    /**
-     * Selects an odd number of voters, evenly spaced over the regions. With three or more regions, no two are in the
-     * same one. A voter is the last node of its region, since placement starts at the first.
-     */
-    private List<String> selectVoters() {
-        int limit =
-                regionCount >= 3 ? Math.min(MAX_VOTER_COUNT, regionCount) : Math.min(3, regionCount * nodesPerRegion);
-        int voterCount = limit % 2 == 0 ? limit - 1 : limit;
-        int[] voterCountsByRegion = new int[regionCount];
-        List<String> voters = new ArrayList<>();
-        for (int index = 0; index < voterCount; index++) {
-            int regionIndex = index * regionCount / voterCount;
-            voters.add(formatNodeName(regionIndex, nodesPerRegion - ++voterCountsByRegion[regionIndex]));
-        }
-        return voters;
+        return new ClusterConfig(nodes, VoterSelector.selectVoters(nodes), socksPorts);
     }
 
     /** The nodes of a small cluster each run more fragments. See journal/cold-start-and-overload.md. */

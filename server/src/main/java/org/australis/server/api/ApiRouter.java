@@ -5,24 +5,24 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.australis.client.AustralisClient;
 import org.australis.client.json.StatusJsonWriter;
 import org.australis.core.AustralisException;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.security.Permission;
 import org.australis.server.http.HttpExchange;
+import org.australis.server.http.HttpHandler;
 import org.australis.server.http.HttpResponses;
 
 /** Maps a request's path to its handler, and serves the simple requests itself. */
-public final class ApiRouter implements Consumer<HttpExchange> {
+public final class ApiRouter implements HttpHandler {
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final AustralisClient client;
@@ -30,28 +30,65 @@ public final class ApiRouter implements Consumer<HttpExchange> {
 
     /** {@code handler} gets the name in the path, or an empty string if the pattern has no group. */
     private record Route(
-            String method, Pattern path, Set<String> parameters, BiConsumer<HttpExchange, String> handler) {
-        Route(String method, String path, Set<String> parameters, BiConsumer<HttpExchange, String> handler) {
-            this(method, Pattern.compile(path), parameters, handler);
+            String method,
+            Pattern path,
+            Permission permission,
+            Set<String> parameters,
+            BiConsumer<HttpExchange, String> handler) {
+        Route(
+                String method,
+                String path,
+                Permission permission,
+                Set<String> parameters,
+                BiConsumer<HttpExchange, String> handler) {
+            this(method, Pattern.compile(path), permission, parameters, handler);
         }
     }
 
-    public ApiRouter(AustralisClient client, Function<String, TableDefinition> tableLookup, Supplier<byte[]> metrics) {
+    public ApiRouter(AustralisClient client, LocalNode node, Supplier<byte[]> metrics) {
         this.client = client;
-        TableHandler tables = new TableHandler(client, tableLookup);
+        TableHandler tables = new TableHandler(client, node);
         EventStreamHandler events = new EventStreamHandler(client);
         routes = List.of(
-                new Route("POST", "/v1/sql", Set.of(), (exchange, _) -> executeSql(exchange)),
-                new Route("POST", "/v1/tables/([^/]+)/segments", Set.of(), tables::ingestSegments),
-                new Route("POST", "/v1/tables/([^/]+)/rows", Set.of(), tables::loadReferenceTable),
-                new Route("GET", "/v1/queries/([^/]+)/events", Set.of("from"), events::streamEvents),
-                new Route("GET", "/v1/queries/([^/]+)/status", Set.of(), this::sendStatus),
-                new Route("GET", "/v1/status", Set.of(), this::sendStatus),
-                new Route("GET", "/metrics", Set.of(), (exchange, _) -> exchange.respond(METRICS_TYPE, metrics.get())));
+                new Route("GET", "/healthz", Permission.PUBLIC, Set.of(), (exchange, _) -> {
+                    node.checkHealth();
+                    exchange.respondWithJson(Map.of("status", "ok"));
+                }),
+                new Route("GET", "/readyz", Permission.PUBLIC, Set.of(), (exchange, _) -> {
+                    node.checkReadiness();
+                    exchange.respondWithJson(Map.of("status", "ready"));
+                }),
+                new Route("POST", "/v1/sql", Permission.ADMIN, Set.of(), (exchange, _) -> executeSql(exchange)),
+                new Route("POST", "/v1/tables/([^/]+)/segments", Permission.INGEST, Set.of(), tables::ingestSegments),
+                new Route("POST", "/v1/tables/([^/]+)/rows", Permission.ADMIN, Set.of(), tables::loadReferenceTable),
+                new Route("GET", "/v1/queries/([^/]+)/events", Permission.READ, Set.of("from"), events::streamEvents),
+                new Route("GET", "/v1/queries/([^/]+)/status", Permission.STATUS, Set.of(), this::sendStatus),
+                new Route("GET", "/v1/status", Permission.STATUS, Set.of(), this::sendStatus),
+                new Route(
+                        "GET",
+                        "/metrics",
+                        Permission.READ,
+                        Set.of(),
+                        (exchange, _) -> exchange.respond(METRICS_TYPE, metrics.get())));
+    }
+
+    /** Returns the method and path pattern of each route. */
+    public List<String> listRoutes() {
+        return routes.stream().map(route -> route.method() + " " + route.path()).toList();
+    }
+
+    /** Only a caller with a valid token learns that a path is unknown. */
+    @Override
+    public Permission getPermission(String rawPath) {
+        return routes.stream()
+                .filter(route -> route.path().matcher(rawPath).matches())
+                .map(Route::permission)
+                .findFirst()
+                .orElse(Permission.STATUS);
     }
 
     @Override
-    public void accept(HttpExchange exchange) {
+    public void handleRequest(HttpExchange exchange) {
         String path = exchange.getRawPath();
         for (Route route : routes) {
             Matcher matcher = route.path().matcher(path);

@@ -9,7 +9,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.core.AustralisException;
@@ -23,21 +22,25 @@ final class TableHandler {
     private static final long ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5;
 
     private final AustralisClient client;
-    private final Function<String, TableDefinition> tableLookup;
+    private final LocalNode node;
     private final Map<String, Source> sourcesByTable = new ConcurrentHashMap<>();
 
     /** The body of a successful response. */
     record Acknowledgement(int segmentCount, long rowCount) {}
 
-    TableHandler(AustralisClient client, Function<String, TableDefinition> tableLookup) {
-        this.tableLookup = tableLookup;
+    TableHandler(AustralisClient client, LocalNode node) {
+        this.node = node;
         this.client = client;
     }
 
     /** Validates the whole request before it sends any segment. */
     void ingestSegments(HttpExchange exchange, String table) {
-        Source source = getSource(tableLookup.apply(table));
+        Source source = getSource(node.getTableDefinition(table));
         List<RequestParser.Segment> segments = RequestParser.parseSegments(source.getDefinition(), exchange.getBody());
+        node.authorizeStreams(
+                exchange.getPrincipal(),
+                source.getDefinition().name(),
+                segments.stream().map(RequestParser.Segment::stream).toList());
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
         try {
             for (RequestParser.Segment segment : segments) {
@@ -55,7 +58,7 @@ final class TableHandler {
     }
 
     void loadReferenceTable(HttpExchange exchange, String table) {
-        TableDefinition definition = tableLookup.apply(table);
+        TableDefinition definition = node.getTableDefinition(table);
         if (!definition.reference()) {
             throw AustralisException.invalid(
                     "'" + definition.name() + "' is not a reference table; send segments to it");

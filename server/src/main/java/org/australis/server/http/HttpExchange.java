@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.Futures;
+import org.australis.protocol.security.Principal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,13 +35,19 @@ public final class HttpExchange {
 
     private final Channel channel;
     private final HttpRequest request;
+    private final Principal principal;
     private final byte[] body;
     private boolean responseStarted;
 
-    HttpExchange(Channel channel, HttpRequest request, byte[] body) {
+    HttpExchange(Channel channel, HttpRequest request, Principal principal, byte[] body) {
+        this.principal = principal;
         this.channel = channel;
         this.request = request;
         this.body = body;
+    }
+
+    public Principal getPrincipal() {
+        return principal;
     }
 
     public String getMethod() {

@@ -15,9 +15,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import org.australis.protocol.security.Authenticator;
+import org.australis.runtime.ConnectionLimiter;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.NettyTransports;
+import org.australis.runtime.security.TlsContext;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener that requires a bearer token and enforces the size limits. */
 public final class HttpServer implements AutoCloseable {
@@ -33,19 +36,23 @@ public final class HttpServer implements AutoCloseable {
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NettyTransports.createIoHandlerFactory());
     private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
-    private final String token;
-    private final Consumer<HttpExchange> handler;
-    /** Used by the group's one thread only. */
-    private int connectionCount;
+    /** Between {@link #MAX_CONNECTION_COUNT} and this limit, a connection gets 503. */
+    private final ConnectionLimiter limiter = new ConnectionLimiter(2 * MAX_CONNECTION_COUNT);
 
-    private HttpServer(String token, Consumer<HttpExchange> handler) {
-        this.token = token;
+    private final @Nullable TlsContext tls;
+    private final RequestAuthorizer authorizer;
+    private final HttpHandler handler;
+
+    private HttpServer(@Nullable TlsContext tls, Authenticator authenticator, HttpHandler handler) {
+        this.tls = tls;
         this.handler = handler;
+        authorizer = new RequestAuthorizer(authenticator, handler, group);
     }
 
-    /** Binds the address. {@code handler} may block; an {@code AustralisException} from it becomes the response. */
-    public static HttpServer start(InetSocketAddress address, String token, Consumer<HttpExchange> handler) {
-        HttpServer server = new HttpServer(token, handler);
+    /** Binds the address. {@code tls} is null for plain HTTP. */
+    public static HttpServer start(
+            InetSocketAddress address, @Nullable TlsContext tls, Authenticator authenticator, HttpHandler handler) {
+        HttpServer server = new HttpServer(tls, authenticator, handler);
         ChannelFuture binding = new ServerBootstrap()
                 .group(server.group)
                 .channel(NettyTransports.getServerSocketChannelClass())
@@ -71,8 +78,12 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void initializeConnection(Channel channel) {
-        connectionCount++;
-        channel.closeFuture().addListener(_ -> connectionCount--);
+        if (!limiter.tryAdmit(channel)) {
+            return;
+        }
+        if (tls != null) {
+            channel.pipeline().addLast(tls.createHttpHandler(channel));
+        }
         HttpDecoderConfig limits = new HttpDecoderConfig()
                 .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                 .setMaxHeaderSize(MAX_HEADER_BYTES);
@@ -81,6 +92,10 @@ public final class HttpServer implements AutoCloseable {
                         new IdleStateHandler(READ_TIMEOUT_SECONDS, 0, 0),
                         new HttpServerCodec(limits),
                         new FlowControlHandler(),
-                        new RequestReader(token, bodyBudget, () -> connectionCount > MAX_CONNECTION_COUNT, handler));
+                        new RequestReader(
+                                authorizer,
+                                bodyBudget,
+                                () -> limiter.getConnectionCount() > MAX_CONNECTION_COUNT,
+                                handler::handleRequest));
     }
 }

@@ -9,24 +9,24 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
 import org.australis.core.AustralisException;
+import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,21 +38,25 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOGGER = LoggerFactory.getLogger(RequestReader.class);
-    private static final String SCHEME = "Bearer ";
+
     /** How long input is discarded after a refusal. Closing at once would reset the connection and lose the response. */
     private static final long DRAIN_SECONDS = 5;
 
-    private final byte[] token;
+    private final RequestAuthorizer authorizer;
     private final Semaphore bodyBudget;
     private final BooleanSupplier hasTooManyConnections;
     private final Consumer<HttpExchange> handler;
     private @Nullable HttpRequest request;
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private Principal principal = Principal.ANONYMOUS;
     private boolean refused;
 
     RequestReader(
-            String token, Semaphore bodyBudget, BooleanSupplier hasTooManyConnections, Consumer<HttpExchange> handler) {
-        this.token = token.getBytes(StandardCharsets.UTF_8);
+            RequestAuthorizer authorizer,
+            Semaphore bodyBudget,
+            BooleanSupplier hasTooManyConnections,
+            Consumer<HttpExchange> handler) {
+        this.authorizer = authorizer;
         this.bodyBudget = bodyBudget;
         this.hasTooManyConnections = hasTooManyConnections;
         this.handler = handler;
@@ -95,7 +99,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-        if (!(error instanceof IOException)) {
+        if (!(error instanceof IOException) && !(error.getCause() instanceof SSLException)) {
             LOGGER.warn("closing the HTTP connection of {}", context.channel().remoteAddress(), error);
         }
         context.close();
@@ -112,14 +116,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void acceptHead(ChannelHandlerContext context, HttpRequest head) {
-        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            throw new AustralisException(
-                    AustralisException.Code.UNAUTHORIZED, "the request has no header 'Authorization: Bearer TOKEN'");
-        }
-        if (!MessageDigest.isEqual(header.substring(SCHEME.length()).strip().getBytes(StandardCharsets.UTF_8), token)) {
-            throw new AustralisException(AustralisException.Code.UNAUTHORIZED, "the bearer token is invalid");
-        }
+        principal = authorizer.authorizeRequest(context.channel(), head);
         if (hasTooManyConnections.getAsBoolean()) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
@@ -154,7 +151,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private void dispatchRequest(Channel channel) {
         int bodyBytes = body.size();
-        HttpExchange exchange = new HttpExchange(channel, Objects.requireNonNull(request), body.toByteArray());
+        HttpExchange exchange =
+                new HttpExchange(channel, Objects.requireNonNull(request), principal, body.toByteArray());
         body = new ByteArrayOutputStream();
         request = null;
         channel.config().setAutoRead(false);
@@ -174,7 +172,14 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         discardBody();
         FullHttpResponse response = HttpResponses.createErrorResponse(error);
         HttpUtil.setKeepAlive(response, false);
-        channel.writeAndFlush(response).addListener(_ -> ((DuplexChannel) channel).shutdownOutput());
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        channel.writeAndFlush(response).addListener(_ -> {
+            if (tls == null) {
+                ((DuplexChannel) channel).shutdownOutput();
+            } else {
+                tls.closeOutbound();
+            }
+        });
         channel.eventLoop().schedule(() -> channel.close(), DRAIN_SECONDS, TimeUnit.SECONDS);
     }
 

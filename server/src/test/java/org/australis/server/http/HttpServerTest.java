@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.australis.core.AustralisException;
+import org.australis.protocol.security.Authenticator;
+import org.australis.protocol.security.BearerToken;
+import org.australis.protocol.security.Permission;
 import org.australis.testkit.LoopbackPorts;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +34,26 @@ class HttpServerTest {
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final CompletableFuture<IOException> streamFailure = new CompletableFuture<>();
     private final HttpServer server = HttpServer.start(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), "secret", this::handleRequest);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+            null,
+            createAuthenticator(),
+            new HttpHandler() {
+                @Override
+                public void handleRequest(HttpExchange exchange) {
+                    HttpServerTest.this.handleRequest(exchange);
+                }
+
+                @Override
+                public Permission getPermission(String rawPath) {
+                    return Permission.ADMIN;
+                }
+            });
+
+    private static Authenticator createAuthenticator() {
+        Authenticator authenticator = new Authenticator("", BearerToken.hashSecret("secret"));
+        authenticator.setTokens(1, List.of(authenticator.getInitialAdmin()));
+        return authenticator;
+    }
 
     @AfterEach
     void stopServer() {

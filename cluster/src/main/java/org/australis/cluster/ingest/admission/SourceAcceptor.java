@@ -2,6 +2,7 @@ package org.australis.cluster.ingest.admission;
 
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
+import org.australis.cluster.security.SiteAuthorizer;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.session.Session;
@@ -23,10 +24,12 @@ public final class SourceAcceptor implements SessionHandler {
     }
 
     private final Directory directory;
+    private final SiteAuthorizer authorizer;
     private @Nullable PartitionId id;
     private @Nullable SourceGateway gateway;
 
-    public SourceAcceptor(Directory directory) {
+    public SourceAcceptor(Directory directory, SiteAuthorizer authorizer) {
+        this.authorizer = authorizer;
         this.directory = directory;
     }
 
@@ -50,8 +53,22 @@ public final class SourceAcceptor implements SessionHandler {
             return;
         }
         switch (message) {
-            case SourceMessage.Segment segment -> gateway.handleSegment(session, segment);
-            case SourceMessage.Heartbeat heartbeat -> gateway.handleHeartbeat(session, heartbeat);
+            case SourceMessage.Segment segment -> {
+                AustralisException refusal = authorizer.findRefusal(id.table(), segment.streams());
+                if (refusal == null) {
+                    gateway.handleSegment(session, segment);
+                } else {
+                    // The copy of the catalog may lack a new stream, so the source is told to send that segment again.
+                    boolean isDeferred = refusal.code() == AustralisException.Code.NOT_FOUND;
+                    session.send(new MemberMessage.Receipt(segment.id(), null, isDeferred ? null : refusal)::write);
+                }
+            }
+            case SourceMessage.Heartbeat heartbeat ->
+                gateway.handleHeartbeat(
+                        session,
+                        new SourceMessage.Heartbeat(
+                                authorizer.removeForbiddenStreams(id.table(), heartbeat.addedStreams()),
+                                heartbeat.waiting()));
             case SourceMessage.Hello hello -> {
                 if (hello.watching()) {
                     gateway.addWatcher(session);

@@ -1,0 +1,42 @@
+package org.australis.runtime;
+
+import io.netty.channel.Channel;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts the open connections of one listener, and closes those beyond a limit. Use it on the listener's one thread. */
+public final class ConnectionLimiter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionLimiter.class);
+
+    private final int maxConnectionCount;
+    private int connectionCount;
+    private boolean isRefusing;
+
+    public ConnectionLimiter(int maxConnectionCount) {
+        this.maxConnectionCount = maxConnectionCount;
+    }
+
+    public int getConnectionCount() {
+        return connectionCount;
+    }
+
+    /** Counts {@code channel} until it closes, or closes it and returns false. Consecutive refusals are logged once. */
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
+    public boolean tryAdmit(Channel channel) {
+        if (connectionCount >= maxConnectionCount) {
+            if (!isRefusing) {
+                LOGGER.warn(
+                        "Refusing connections at {}, which has its limit of {}",
+                        channel.localAddress(),
+                        maxConnectionCount);
+            }
+            isRefusing = true;
+            channel.close();
+            return false;
+        }
+        isRefusing = false;
+        connectionCount++;
+        channel.closeFuture().addListener(_ -> connectionCount--);
+        return true;
+    }
+}

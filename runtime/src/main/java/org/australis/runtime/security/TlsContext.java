@@ -1,0 +1,80 @@
+package org.australis.runtime.security;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TLS 1.3 settings of one node or client. It trusts only the cluster's authority. Netty uses BoringSSL where its
+ * native library loads, and otherwise the JDK's implementation.
+ */
+public final class TlsContext {
+    private static final String PROTOCOL = "TLSv1.3";
+    private static final String COMMON_NAME_PREFIX = "CN=";
+
+    private final SslContext dialerContext;
+    private final @Nullable SslContext acceptorContext;
+    private final @Nullable SslContext httpContext;
+
+    /** {@code node} is null for a client, which has no certificate and accepts no connections. */
+    TlsContext(String authorityCertificate, CertificateAuthority.@Nullable PemPair node) throws SSLException {
+        // The dialer compares the certificate with the node's name, since several nodes may share a host.
+        SslContextBuilder dialer = SslContextBuilder.forClient()
+                .protocols(PROTOCOL)
+                .trustManager(openText(authorityCertificate))
+                .endpointIdentificationAlgorithm(null);
+        if (node == null) {
+            acceptorContext = null;
+            httpContext = null;
+        } else {
+            dialer.keyManager(openText(node.certificate()), openText(node.privateKey()));
+            acceptorContext = createServerBuilder(node)
+                    .trustManager(openText(authorityCertificate))
+                    .clientAuth(ClientAuth.OPTIONAL)
+                    .build();
+            httpContext = createServerBuilder(node).build();
+        }
+        dialerContext = dialer.build();
+    }
+
+    /** The caller must compare {@link #getCertifiedName} with the node's name before it sends anything. */
+    public SslHandler createDialerHandler(Channel channel) {
+        return dialerContext.newHandler(channel.alloc());
+    }
+
+    /** Requests a certificate, which nodes present and clients do not. */
+    public SslHandler createAcceptorHandler(Channel channel) {
+        return Objects.requireNonNull(acceptorContext).newHandler(channel.alloc());
+    }
+
+    public SslHandler createHttpHandler(Channel channel) {
+        return Objects.requireNonNull(httpContext).newHandler(channel.alloc());
+    }
+
+    /** Returns the node name in the peer's verified certificate, or an empty string if it has presented none. */
+    public static String getCertifiedName(SslHandler handler) {
+        try {
+            String subject = handler.engine().getSession().getPeerPrincipal().getName();
+            return subject.startsWith(COMMON_NAME_PREFIX) ? subject.substring(COMMON_NAME_PREFIX.length()) : "";
+        } catch (SSLPeerUnverifiedException _) {
+            return "";
+        }
+    }
+
+    private static SslContextBuilder createServerBuilder(CertificateAuthority.PemPair node) {
+        return SslContextBuilder.forServer(openText(node.certificate()), openText(node.privateKey()));
+    }
+
+    private static InputStream openText(String text) {
+        return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+    }
+}

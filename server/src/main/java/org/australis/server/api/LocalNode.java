@@ -1,0 +1,60 @@
+package org.australis.server.api;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.australis.client.AustralisClient;
+import org.australis.cluster.ClusterNode;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.security.SiteAuthorizer;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.TableDefinition;
+import org.australis.protocol.security.Principal;
+import org.australis.runtime.ProcessEnvironment;
+
+/** What the HTTP API asks of its own node. Each method blocks until the event loop has answered. */
+public record LocalNode(ProcessEnvironment process, ClusterNode clusterNode, AustralisClient client) {
+    private static final long HEALTH_TIMEOUT_SECONDS = 2;
+
+    /** Reads the local catalog first, because a description also lists all of the table's streams. */
+    TableDefinition getTableDefinition(String table) {
+        return process.compute(() -> Optional.ofNullable(
+                        clusterNode.getCatalog().getSnapshot().find(TableEntry.KIND, table)))
+                .join()
+                .map(TableEntry::definition)
+                .orElseGet(() -> client.describeTable(table).definition());
+    }
+
+    /** Throws unless all of {@code streams} belong to the sites of {@code principal}. */
+    void authorizeStreams(Principal principal, String table, List<String> streams) {
+        if (!principal.sites().isEmpty()) {
+            SiteAuthorizer authorizer = new SiteAuthorizer(clusterNode.getCatalog(), principal);
+            Optional<AustralisException> refusal = process.compute(
+                            () -> Optional.ofNullable(authorizer.findRefusal(table, streams)))
+                    .join();
+            if (refusal.isPresent()) {
+                throw refusal.get();
+            }
+        }
+    }
+
+    /** Throws UNAVAILABLE unless the event loop runs a task in time. */
+    void checkHealth() {
+        requireOnLoop(() -> true, "the event loop has not answered within " + HEALTH_TIMEOUT_SECONDS + " s");
+    }
+
+    /** A node that is cut off from the catalog stays ready, since it still serves its region. */
+    void checkReadiness() {
+        checkHealth();
+        requireOnLoop(clusterNode::isReady, "the node has no copy of the catalog yet");
+    }
+
+    private void requireOnLoop(Supplier<Boolean> condition, String message) {
+        if (!process.compute(condition)
+                .completeOnTimeout(false, HEALTH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join()) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, message);
+        }
+    }
+}

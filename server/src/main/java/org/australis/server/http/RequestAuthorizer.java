@@ -1,0 +1,64 @@
+package org.australis.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.HashMap;
+import java.util.Map;
+import org.australis.core.AustralisException;
+import org.australis.core.value.Values;
+import org.australis.protocol.security.Authenticator;
+import org.australis.protocol.security.Permission;
+import org.australis.protocol.security.Principal;
+
+/** Checks the bearer token of each request, and closes a connection when the token of its last request is revoked. */
+final class RequestAuthorizer {
+    private static final String SCHEME = "Bearer ";
+
+    private final Authenticator authenticator;
+    private final HttpHandler handler;
+    private final Map<Channel, Principal> principalsByChannel = new HashMap<>();
+
+    /** All methods run on {@code serverThread}. */
+    RequestAuthorizer(Authenticator authenticator, HttpHandler handler, EventLoopGroup serverThread) {
+        this.authenticator = authenticator;
+        this.handler = handler;
+        authenticator.addRevocationListener(() -> serverThread.execute(this::closeRevokedConnections));
+    }
+
+    /** Returns the caller, or throws unless it has the permission that the path requires. */
+    Principal authorizeRequest(Channel channel, HttpRequest head) {
+        String path = new QueryStringDecoder(head.uri()).rawPath();
+        Permission permission = handler.getPermission(path);
+        if (permission == Permission.PUBLIC) {
+            if (HttpUtil.getContentLength(head, 0L) > 0 || HttpUtil.isTransferEncodingChunked(head)) {
+                throw AustralisException.invalid("a request for " + Values.quoteText(path) + " must have no body");
+            }
+            return Principal.ANONYMOUS;
+        }
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAUTHORIZED, "the request has no header 'Authorization: Bearer TOKEN'");
+        }
+        Principal principal = authenticator.authenticateClient(
+                header.substring(SCHEME.length()).strip());
+        principal.requirePermission(permission, Values.quoteText(path));
+        if (principalsByChannel.put(channel, principal) == null) {
+            channel.closeFuture().addListener(_ -> principalsByChannel.remove(channel));
+        }
+        return principal;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
+    private void closeRevokedConnections() {
+        Map.copyOf(principalsByChannel).forEach((channel, principal) -> {
+            if (authenticator.isRevoked(principal)) {
+                channel.close();
+            }
+        });
+    }
+}
