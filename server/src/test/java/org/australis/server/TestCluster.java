@@ -23,7 +23,11 @@ final class TestCluster implements AutoCloseable {
     private final AustralisClient client;
 
     TestCluster(Path path, int nodeCount) {
-        directory = createDirectory(path, nodeCount);
+        this(createDirectory(path, nodeCount));
+    }
+
+    TestCluster(ClusterDirectory directory) {
+        this.directory = directory;
         directory.readConfig().nodes().forEach(node -> startNode(node.name()));
         client = AustralisClient.connect(directory, "r01");
         waitUntil(() -> client.getStatus().ready());
@@ -31,10 +35,14 @@ final class TestCluster implements AutoCloseable {
 
     /** Writes the configuration of the nodes n0, n1, ... */
     static ClusterDirectory createDirectory(Path path, int nodeCount) {
+        return createDirectory(path, nodeCount, "http");
+    }
+
+    static ClusterDirectory createDirectory(Path path, int nodeCount, String scheme) {
         Iterator<Integer> ports = LoopbackPorts.findFreePorts(2 * nodeCount).iterator();
         List<ClusterConfig.Node> nodes = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new ClusterConfig.Node(
-                        "n" + index, "r01", "127.0.0.1", ports.next(), "http://127.0.0.1:" + ports.next()))
+                        "n" + index, "r01", "127.0.0.1", ports.next(), scheme + "://127.0.0.1:" + ports.next()))
                 .toList();
         ClusterDirectory directory = new ClusterDirectory(path);
         directory.write(new ClusterConfig(
@@ -56,6 +64,10 @@ final class TestCluster implements AutoCloseable {
 
     AustralisClient getClient() {
         return client;
+    }
+
+    NodeServer getNode(String name) {
+        return nodes.get(name);
     }
 
     void startNode(String name) {

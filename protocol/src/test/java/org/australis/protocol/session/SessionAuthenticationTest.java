@@ -1,0 +1,104 @@
+package org.australis.protocol.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Transport;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.Endpoints;
+import org.australis.protocol.security.Authenticator;
+import org.australis.protocol.security.BearerToken;
+import org.australis.protocol.security.Role;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SessionAuthenticationTest {
+    private final TestNetwork network = new TestNetwork();
+    private final SimulatedWorld world = network.world;
+    private final Endpoint target = network.startNode("b");
+    private final RecordingHandler targetEvents = RecordingHandler.listen(target);
+    private final Endpoint client = Endpoints.createClient(
+            "client",
+            "region-a",
+            target.config(),
+            world.addProcess("client", "region-a").start(),
+            TestNetwork.TOKEN);
+    private Tunnel tunnel;
+
+    @ParameterizedTest
+    @EnumSource(Handshake.PeerKind.class)
+    void clientStaysAClientThroughARelay(Handshake.PeerKind claimedKind) {
+        network.startNode("c");
+        tunnel = new Tunnel(client.messenger(), "c", "b", TrafficClass.LIVE, new Transport.Handler() {
+            @Override
+            public void onConnect() {
+                tunnel.send(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind).encode());
+                FrameWriter writer =
+                        new FrameWriter(tunnel, client.environment().clock(), new PeerClock());
+                writer.writeOpen(0, Service.FEED);
+                writer.sendFrame();
+            }
+
+            @Override
+            public void onFrame(byte[] frame) {}
+
+            @Override
+            public void onClose(String cause) {}
+        });
+        world.runUntil(() -> !targetEvents.acceptedSessions.isEmpty(), Timestamps.SECOND);
+        Session session = targetEvents.acceptedSessions.getFirst();
+        assertThat(session.getPeerName()).isEqualTo("client");
+        assertThat(session.getPrincipal().role()).isEqualTo(Role.ADMIN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NODE, a, ''",
+        "NODE, a, c",
+        "NODE, removed, removed",
+        "RELAYED_NODE, a, ''",
+        "RELAYED_NODE, a, removed",
+        "RELAYED_NODE, removed, c"
+    })
+    void nodeClaimNeedsItsOwnCertificateOrThatOfARelay(Handshake.PeerKind kind, String name, String certifiedName) {
+        Handshake handshake = new Handshake(name, "", TrafficClass.LIVE, kind);
+        assertThatThrownBy(() -> handshake.authenticate(new Authenticator("", "hash"), target.config(), certifiedName))
+                .hasMessageContaining("no valid certificate");
+    }
+
+    @Test
+    void adminTokenIsNotANodeTokenAndGivesNoNodeName() {
+        Authenticator authenticator = new Authenticator("node", BearerToken.hashSecret("admin"));
+        authenticator.setTokens(1, List.of(authenticator.getInitialAdmin()));
+        for (Handshake.PeerKind kind : Handshake.PeerKind.values()) {
+            assertThatThrownBy(() -> new Handshake("a", "admin", TrafficClass.LIVE, kind)
+                            .authenticate(authenticator, target.config(), ""))
+                    .isInstanceOf(AustralisException.class);
+        }
+    }
+
+    @Test
+    void tokenNewerThanTheCatalogCopyIsRefusedAsUnavailable() {
+        target.authenticator().setTokens(5, List.of());
+        assertThatThrownBy(() -> target.authenticator().authenticateClient("5.secret"))
+                .hasFieldOrPropertyWithValue("code", AustralisException.Code.UNAUTHORIZED);
+        assertThatThrownBy(() -> target.authenticator().authenticateClient("6.secret"))
+                .hasFieldOrPropertyWithValue("code", AustralisException.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void clientConnectionIsClosedAtItsSessionLimit() {
+        RecordingHandler events = new RecordingHandler();
+        for (int index = 0; index <= Link.MAX_CLIENT_SESSION_COUNT; index++) {
+            client.messenger().connect("b", Service.FEED, TrafficClass.LIVE, events);
+        }
+        world.runUntil(() -> events.closeCount > 0, Timestamps.SECOND);
+        assertThat(targetEvents.acceptedSessions).hasSize(Link.MAX_CLIENT_SESSION_COUNT);
+    }
+}

@@ -1,0 +1,135 @@
+package org.australis.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.Endpoint;
+import org.australis.protocol.Endpoints;
+import org.australis.protocol.rpc.RpcMethod;
+import org.australis.protocol.security.BearerToken;
+import org.australis.runtime.security.ClusterCredentials;
+import org.australis.runtime.security.TlsContext;
+import org.australis.testkit.LoopbackPorts;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node "a" serves a method that only nodes may call. Its host is a name, so that it is resolved. */
+@Timeout(120)
+class TlsTransportTest {
+    private static final RpcMethod<String, String> ECHO = new RpcMethod<>("echo", String.class, String.class);
+
+    @TempDir
+    Path path;
+
+    private final List<ProcessEnvironment> processes = new ArrayList<>();
+    private ClusterConfig config;
+    private ClusterCredentials credentials;
+    private ClusterCredentials foreignCredentials;
+
+    @BeforeEach
+    void issueCertificates() throws IOException {
+        Iterator<Integer> ports = LoopbackPorts.findFreePorts(4).iterator();
+        List<ClusterConfig.Node> nodes = Stream.of("a", "b", "c", "removed")
+                .map(name -> new ClusterConfig.Node(name, "r01", "localhost", ports.next(), "https://localhost:1"))
+                .toList();
+        credentials = new ClusterCredentials(path.resolve("own"));
+        credentials.issueCertificates(new ClusterConfig(nodes, List.of("a"), Map.of()));
+        config = new ClusterConfig(nodes.subList(0, 3), List.of("a"), Map.of());
+        foreignCredentials = new ClusterCredentials(path.resolve("foreign"));
+        foreignCredentials.issueCertificates(config);
+        // The foreign certificates name this cluster's authority as their issuer, but another key signs them.
+        credentials.exportForClient(foreignCredentials);
+        foreignCredentials.issueCertificates(config);
+    }
+
+    @AfterEach
+    void stopProcesses() {
+        processes.forEach(ProcessEnvironment::close);
+    }
+
+    @Test
+    void nodesWithCertificatesExchangeLargeMessages() {
+        startServer(credentials.loadTlsContext(config, "a"));
+        String text = "0123456789".repeat(600_000);
+        assertThat(callAsNodeB(credentials.loadTlsContext(config, "b"), text)).isEqualTo(text);
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"c", "removed"})
+    void dialerWithoutItsOwnCertificateIsNotANode(String certifiedName) {
+        startServer(credentials.loadTlsContext(config, "a"));
+        assertThatThrownBy(() -> callAsNodeB(credentials.loadTlsContext(config, certifiedName), ""))
+                .hasMessageContaining("no valid certificate or node token for node 'b'");
+    }
+
+    @Test
+    void dialerRefusesTheCertificateOfAnotherNode() {
+        startServer(credentials.loadTlsContext(config, "c"));
+        assertThatThrownBy(() -> callAsNodeB(credentials.loadTlsContext(config, "b"), ""))
+                .hasMessageContaining("cannot verify the identity of node a: its certificate is that of 'c'");
+    }
+
+    @Test
+    void dialerRefusesAnotherAuthority() {
+        startServer(foreignCredentials.loadTlsContext(config, "a"));
+        assertThatThrownBy(() -> callAsNodeB(credentials.loadTlsContext(config, "b"), ""))
+                .hasMessageContaining("cannot verify the identity of node a");
+    }
+
+    @Test
+    void acceptorClosesTheConnectionOfAnotherAuthority() {
+        startServer(credentials.loadTlsContext(config, "a"));
+        assertThatThrownBy(() -> callAsNodeB(foreignCredentials.loadTlsContext(config, "b"), ""))
+                .hasMessageContaining("the connection closed");
+    }
+
+    @Test
+    void acceptorClosesAPlaintextConnection() {
+        startServer(credentials.loadTlsContext(config, "a"));
+        config = new ClusterConfig(
+                config.nodes().stream()
+                        .map(node -> new ClusterConfig.Node(
+                                node.name(), "r01", node.host(), node.port(), "http://localhost:1"))
+                        .toList(),
+                List.of("a"),
+                Map.of());
+        assertThatThrownBy(() -> callAsNodeB(null, "")).hasMessageContaining("the connection closed");
+    }
+
+    private void startServer(TlsContext tls) {
+        runNode("a", tls, endpoint -> {
+            endpoint.rpc().register(ECHO, CompletableFuture::completedFuture);
+            return CompletableFuture.completedFuture("");
+        });
+    }
+
+    private String callAsNodeB(TlsContext tls, String text) {
+        return runNode("b", tls, endpoint -> endpoint.rpc().call("a", ECHO, text, 60 * Timestamps.SECOND));
+    }
+
+    private String runNode(String name, TlsContext tls, Function<Endpoint, CompletableFuture<String>> operation) {
+        ProcessEnvironment process = ProcessEnvironment.startNode(config, name, path.resolve(name), tls);
+        processes.add(process);
+        return process.submit(() -> operation.apply(Endpoints.createNode(
+                        name, config, process.getEnvironment(), "", BearerToken.hashSecret("admin"))))
+                .join();
+    }
+}
