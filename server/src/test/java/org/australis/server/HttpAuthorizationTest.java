@@ -9,16 +9,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.security.Role;
 import org.australis.runtime.ClusterDirectory;
@@ -42,18 +38,8 @@ class HttpAuthorizationTest extends AuthorizationFixture {
     private HttpClient http;
 
     @BeforeEach
-    void createClient() throws Exception {
-        KeyStore authorities = KeyStore.getInstance("PKCS12");
-        authorities.load(null);
-        try (InputStream input =
-                Files.newInputStream(cluster.getDirectory().getCredentials().getAuthorityCertificateFile())) {
-            authorities.setCertificateEntry(
-                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
-        }
-        TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(authorities);
-        SSLContext context = SSLContext.getInstance("TLS");
-        context.init(null, trust.getTrustManagers(), null);
+    void createClient() {
+        SSLContext context = cluster.getDirectory().getCredentials().createHttpClientContext();
         http = HttpClient.newBuilder()
                 .sslContext(context)
                 .version(HttpClient.Version.HTTP_1_1)

@@ -10,9 +10,11 @@ import org.australis.lab.cluster.LocalCluster;
 /** Requests to the nodes' HTTP API. They bypass the WAN emulator, so the caller is in the node's region. */
 record HttpApi(HttpClient client, String token) implements AutoCloseable {
     static HttpApi create(LocalCluster cluster) {
-        return new HttpApi(
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build(),
-                cluster.getDirectory().readToken());
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        if (cluster.getConfig().usesTls()) {
+            builder.sslContext(cluster.getDirectory().getCredentials().createHttpClientContext());
+        }
+        return new HttpApi(builder.build(), cluster.getDirectory().readToken());
     }
 
     HttpRequest.Builder createRequest(ClusterConfig.Node node, String path) {

@@ -1,12 +1,17 @@
 package org.australis.runtime.security;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.util.List;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.security.BearerToken;
@@ -99,11 +104,32 @@ public record ClusterCredentials(Path directory) {
                     SecretFiles.readSecret(getAuthorityCertificateFile()),
                     nodeName == null ? null : readNodePair(nodeName));
         } catch (SSLException | IllegalArgumentException exception) {
-            throw new AustralisException(
-                    AustralisException.Code.INVALID,
-                    "cannot load the certificates in " + directory + ": " + exception.getMessage(),
-                    exception);
+            throw createLoadError(exception);
         }
+    }
+
+    /** Returns a context for an HTTP client that trusts only the cluster's authority. */
+    public SSLContext createHttpClientContext() {
+        try (InputStream input = Files.newInputStream(getAuthorityCertificateFile())) {
+            KeyStore authorities = KeyStore.getInstance("PKCS12");
+            authorities.load(null);
+            authorities.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+            TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+            trust.init(authorities);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            return context;
+        } catch (IOException | GeneralSecurityException exception) {
+            throw createLoadError(exception);
+        }
+    }
+
+    private AustralisException createLoadError(Exception cause) {
+        return new AustralisException(
+                AustralisException.Code.INVALID,
+                "cannot load the certificates in " + directory + ": " + cause.getMessage(),
+                cause);
     }
 
     private Path getNodeTokenFile() {
