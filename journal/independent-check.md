@@ -49,6 +49,31 @@ Changes to the checks: the total now sums every integer column instead of the id
 fault instead of once. After a missed correction the run waits 90 s and ends, where it used to inject the next fault after 30 s:
 uncorrected input is neither trimmed nor released by its source.
 
+For the input of a 30-minute run, `InputLog` measured 59 MB, and one thread evaluated all 2.65 million result rows in 8.2 s,
+as the final replay requires.
+
+## Runs on 36 nodes
+
+Both have 12 regions of 3 nodes and 400,000 rows/s, at raised priority on 32 threads that builds and simulations also used.
+
+| Seed, `--duration`, `--retention` | Input rows | Faults | Violations | Worst latency | Worst correction | Worst generator delay | Nodes' data | Verdict after the load |
+|---|---|---|---|---|---|---|---|---|
+| 11, `150s`, `1m` | 70,972,328 | 9 | 12 of `STATUS`, all false | 2.41 s | 3.43 s | 0.06 s | 2.5 GB at 2 min, 1.9 GB at the end | 11 s |
+| 12, `170s`, `2m` | 76,413,974 | 11 | 0 | 2.41 s | 6.41 s | 0.54 s | 4.0 GB at 3 min | 16 s |
+
+In a 20 s sample of seed 11 the checker's process used 0.85 cores: about 0.12 for the checks, 0.08 for the load generator, and
+most of the rest for its 35 clients. Its live heap was 474 MB, but ZGC let the process grow to 14 GB. With a soft heap
+limit of 4 GiB it reached 5.7 GB in seed 12.
+
+**The false violations.** A `KILL_ALL` ends when the last node listens, and the check refused `stable` until then. The
+regional query's own nodes were back sooner: it was `stable` 0.65 s before that end, with output 0.12 s behind its input.
+Ending the requirement when the restart begins would have hidden the `stable` state with old output that seed 5 found. So
+`stable` is now accepted there only if the stable output is within `max_delay` of the input. Three checks were added for seed 12:
+
+- No `stable` status arrives while the stable output is more than `max_delay` plus one window behind, with or without a fault.
+- The state is not `stalled` while a site is reachable.
+- Freshness applies across a partial split, since a relay connects the two regions.
+
 ## Runs on 9 nodes
 
 All have 3 regions of 3 nodes and 10,000 rows/s, at the lowest priority on 8 cores that benchmarks and builds also used.
