@@ -28,6 +28,7 @@
     <module>lab</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>benchmarks</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>

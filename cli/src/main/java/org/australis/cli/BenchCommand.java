@@ -6,5 +6,6 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Run a benchmark.",
+        footer = "%nIn a checkout, './australis bench peers' compares Australis with other engines.",
         subcommands = {BenchSkyWatchCommand.class, BenchOracleCommand.class, BenchFaultsCommand.class})
 final class BenchCommand {}

@@ -10,7 +10,7 @@ import org.australis.core.AustralisException;
 import picocli.CommandLine;
 
 /** Prints the exception of a command as one message. {@code AUSTRALIS_DEBUG} adds the stack trace. */
-final class ErrorReporter implements CommandLine.IExecutionExceptionHandler {
+public final class ErrorReporter implements CommandLine.IExecutionExceptionHandler {
     @Override
     public int handleExecutionException(Exception exception, CommandLine command, CommandLine.ParseResult arguments) {
         command.getOut().flush();

@@ -55,8 +55,13 @@ public final class LocalQuery {
      * previous boundary up to this one, in canonical order. {@code Timestamps.END} completes the query.
      */
     public Batch advance(long boundary) {
+        return RowOrder.sort(advanceUnordered(boundary));
+    }
+
+    /** Like {@link #advance}, with the rows in any order, as the last stage of a cluster emits them. */
+    public Batch advanceUnordered(long boundary) {
         Batch rows = advanceStage(plan.stages().size() - 1, boundary);
-        return RowOrder.sort(start == Timestamps.BEGINNING ? rows : rows.slice(start, Timestamps.END));
+        return start == Timestamps.BEGINNING ? rows : rows.slice(start, Timestamps.END);
     }
 
     /** Returns how many expression evaluations failed and yielded NULL. */

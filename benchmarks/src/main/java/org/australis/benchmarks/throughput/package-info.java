@@ -1,0 +1,2 @@
+/** Measures input tuples per CPU-second, with one process for each trial. */
+package org.australis.benchmarks.throughput;
