@@ -22,8 +22,9 @@ final class DelimitedFormat implements RecordFormat {
                 .orElse(0);
     }
 
-    @Override
-    public FieldNames getFieldNames() {
+    Delimiter getDelimiter() { return delimiter; }
+
+@Override public FieldNames getFieldNames() {
         return names;
     }
 

@@ -1,5 +1,7 @@
 package org.australis.connectors.input;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -10,8 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class LineReader {
     static final int MAX_RECORD_BYTES = 1 << 20;
 
-    private static final int READ_SIZE = 64 << 10;
-    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+    /** Shorter blocks are not worth a task of their own. */
+static final int MIN_BLOCK_LINE_COUNT = 32;
+
+private static final int READ_SIZE = 256 << 10; static final char REPLACEMENT_CHARACTER = '\uFFFD';
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private final Input input;
@@ -21,6 +25,10 @@ final class LineReader {
     private int start;
     private int end;
     private long lineCount;
+
+/** No block starts before this many lines have been read, so that no line is examined for a block twice. */
+private long nextBlockLineCount;
+
     private boolean afterCarriageReturn;
     private boolean ended;
     private @Nullable TextRecord unreadLine;
@@ -40,9 +48,7 @@ final class LineReader {
             unreadLine = null;
             return line;
         }
-        if (afterCarriageReturn && (start < end || fillBuffer()) && buffer[start] == '\n') {
-            start++;
-        }
+        skipLineFeed();
         int length = 0;
         do {
             length = findLineEnd(start + length) - start;
@@ -53,18 +59,67 @@ final class LineReader {
         if (start == end) {
             return null;
         }
-        TextRecord line = decodeLine(length);
+        TextRecord line = decodeLine(++lineCount, buffer, start, length);
         start += length;
         afterCarriageReturn = start < end && buffer[start++] == '\r';
         return line;
     }
 
-    /** Makes the next {@link #readLine} return {@code line} again. */
+    /**
+ * Returns the next lines that are in the buffer, end in LF or CRLF, and have paired quotes. Returns null if there are
+ * too few; the caller then reads a line.
+ */
+@Nullable LineBlock readBlock() throws IOException {
+  if (unreadLine != null || lineCount < nextBlockLineCount) { return null; }
+  skipLineFeed();
+  if (findLineEnd(start) == end) { fillBuffer(); }
+  IntArrayList lineStarts = findLineStarts();
+  int count = lineStarts.size() - 1;
+  if (count < MIN_BLOCK_LINE_COUNT) {
+    nextBlockLineCount = lineCount + count + 1;
+    return null;
+  }
+  int blockEnd = start + lineStarts.getInt(count);
+  LineBlock block = new LineBlock(Arrays.copyOfRange(buffer, start, blockEnd), lineStarts.toIntArray(), lineCount + 1);
+  start = blockEnd;
+  lineCount += count;
+  return block;
+}
+
+/** Makes the next {@link #readLine} return {@code line} again. */
     void unreadLine(TextRecord line) {
         unreadLine = line;
     }
 
-    private int findLineEnd(int from) {
+    private void skipLineFeed() throws IOException {
+  if (afterCarriageReturn && (start < end || fillBuffer()) && buffer[start] == '\n') { start++; }
+  afterCarriageReturn = false;
+}
+
+/** Returns the offsets from {@link #start} of the lines that can form a block, and of their end. */
+private IntArrayList findLineStarts() {
+  IntArrayList lineStarts = IntArrayList.of(0);
+  boolean isQuoted = false;
+  for (int index = findLowByte(start); index < end; index = findLowByte(index + 1)) {
+    byte next = buffer[index];
+    isQuoted ^= next == '"';
+    if (next == '\n' && !isQuoted) {
+      lineStarts.add(index + 1 - start);
+    } else if (next == '\n' || (next == '\r' && index + 1 < end && buffer[index + 1] != '\n')) {
+      break;
+    }
+  }
+  return lineStarts;
+}
+
+/** Finds the next byte that can be a quote or a line terminator, with one comparison per byte. */
+private int findLowByte(int from) {
+  int index = from;
+  while (index < end && buffer[index] > '"') { index++; }
+  return index;
+}
+
+private int findLineEnd(int from) {
         int index = from;
         while (index < end && buffer[index] != '\n' && buffer[index] != '\r') {
             index++;
@@ -73,11 +128,11 @@ final class LineReader {
     }
 
     /** Concatenated files have a byte order mark on later lines too. */
-    private TextRecord decodeLine(int length) {
+    static TextRecord decodeLine(long lineNumber, byte[] buffer, int start, int length) {
         String text = new String(buffer, start, length, StandardCharsets.UTF_8);
         boolean valid = text.indexOf(REPLACEMENT_CHARACTER) < 0
                 || StandardCharsets.UTF_8.encode(text).equals(ByteBuffer.wrap(buffer, start, length));
-        return new TextRecord(++lineCount, text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, valid);
+        return new TextRecord(lineNumber, text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, valid);
     }
 
     private boolean fillBuffer() throws IOException {

@@ -1,6 +1,7 @@
 package org.australis.core.value;
 
-import java.math.BigDecimal;
+import com.fasterxml.jackson.core.io.NumberInput;
+import  java.math.BigDecimal;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
@@ -23,7 +24,7 @@ public final class NumberParser {
     private NumberParser() {}
 
     /** Returns the value of {@code text[from, to)} if that is 1 to 18 ASCII digits, or else {@link #NOT_DIGITS}. */
-    static long parseDigits(String text, int from, int to) {
+    static long parseDigits(CharSequence text, int from, int to) {
         if (to <= from || to - from > 18) {
             return NOT_DIGITS;
         }
@@ -60,21 +61,23 @@ public final class NumberParser {
     }
 
     /** Parses a number, NaN, Inf or Infinity, in any letter case. A finite number that overflows is refused. */
-    public static double parseDouble(String text) {
-        int start = text.startsWith("-") ? 1 : 0;
-        int point = text.indexOf('.');
-        int scale = point < 0 ? 0 : text.length() - point - 1;
-        if (text.length() - start <= MAX_EXACT_DIGIT_COUNT + (point < 0 ? 0 : 1)) {
-            long whole = parseDigits(text, start, point < 0 ? text.length() : point);
-            long fraction = point < 0 ? 0 : parseDigits(text, point + 1, text.length());
-            if (whole != NOT_DIGITS && fraction != NOT_DIGITS) {
-                // Both operands are exact, so the quotient is correctly rounded.
-                double magnitude = (double) (whole * POWERS_OF_TEN[scale] + fraction) / (double) POWERS_OF_TEN[scale];
-                return start == 0 ? magnitude : -magnitude;
-            }
-        }
-        return parseAnyDouble(text);
-    }
+    public static double parseDouble(CharSequence text) {
+  int length = text.length();
+  int start = length > 0 && text.charAt(0) == '-' ? 1 : 0;
+  int point = -1;
+  long digits = 0;
+  for (int index = start; index < length; index++) {
+    char next = text.charAt(index);
+    if (next >= '0' && next <= '9') { digits = digits * 10 + (next - '0'); }
+    else if (next == '.' && point < 0) { point = index; }
+    else { return parseAnyDouble(text.toString()); }
+  }
+  int digitCount = length - start - (point < 0 ? 0 : 1);
+  if (digitCount == 0 || digitCount > MAX_EXACT_DIGIT_COUNT) { return parseAnyDouble(text.toString()); }
+  // Both operands are exact, so the quotient is correctly rounded.
+  double magnitude = (double) digits / (double) POWERS_OF_TEN[point < 0 ? 0 : length - point - 1];
+  return start == 0 ? magnitude : -magnitude;
+}
 
     private static double parseAnyDouble(String text) {
         String stripped = text.strip();
@@ -88,7 +91,7 @@ public final class NumberParser {
         }
         double value;
         try {
-            value = Double.parseDouble(stripped);
+            value = NumberInput.parseDouble(stripped, /* useFastParser= */ true);
         } catch (NumberFormatException exception) {
             throw createSyntaxError(text, "DOUBLE");
         }

@@ -39,19 +39,19 @@ public final class TimestampParser {
      * Returns the nanoseconds since the epoch of an ISO 8601 date or timestamp, or of one with another certain spelling
      * of the date. A space may replace the T, and text without a zone is UTC.
      */
-    public static long parseTimestamp(String text) {
+    public static long parseTimestamp(CharSequence text) {
         try {
             LocalDateTime canonical = parseCanonicalForm(text);
-            return Timestamps.fromInstant(canonical != null ? canonical.toInstant(ZoneOffset.UTC) : parseAnyForm(text));
+            return Timestamps.fromInstant(canonical != null ? canonical.toInstant(ZoneOffset.UTC) : parseAnyForm(text.toString()));
         } catch (DateTimeException exception) {
             throw AustralisException.invalid(
-                    Values.quoteText(text) + " is not a valid TIMESTAMP: " + exception.getMessage());
+                    Values.quoteText(text.toString()) + " is not a valid TIMESTAMP: " + exception.getMessage());
         }
     }
 
     /** Parses {@code 2027-01-31T12:00:00[.fraction][Z]} without a regular expression. Returns null for any other form. */
-    private static @Nullable LocalDateTime parseCanonicalForm(String text) {
-        int end = text.endsWith("Z") ? text.length() - 1 : text.length();
+    private static @Nullable LocalDateTime parseCanonicalForm(CharSequence text) {
+        int end = !text.isEmpty() && text.charAt(text.length() - 1) == 'Z' ? text.length() - 1 : text.length();
         boolean hasFraction = end >= FRACTION_START;
         if (end < FRACTION_START - 1
                 || end > FRACTION_START + MAX_FRACTION_DIGIT_COUNT

@@ -1,0 +1,102 @@
+package org.australis.connectors.input;
+
+import java.util.Arrays;
+import org.australis.core.batch.ColumnBuilder;
+import java.nio.charset.StandardCharsets;
+/** Moves over the fields of a line. As a character sequence it is the current field, with one character per byte. */
+final class FieldCursor implements CharSequence {
+    private final byte[] bytes;
+    private final byte delimiter;
+    private int position;
+    private int lineEnd;
+    private int from;
+    private int to;
+
+    FieldCursor(byte[] bytes, byte delimiter) {
+        this.bytes = bytes;
+        this.delimiter = delimiter;
+    }
+
+    void startLine(int start, int end) {
+        position = start;
+        lineEnd = end;
+    }
+
+    boolean hasNextField() {
+        return position <= lineEnd;
+    }
+
+    /** Moves to the next field. Returns false if there is none, or if it has any quotes but one enclosing pair. */
+    boolean advanceField() {
+        if (!hasNextField()) {
+            return false;
+        }
+        int end;
+        if (bytes[position] == '"') {
+            from = position + 1;
+            to = findQuoteOr((byte) '"');
+            end = to + 1;
+        } else {
+            from = position;
+            end = findQuoteOr(delimiter);
+            to = end;
+            trimField();
+        }
+        position = end + 1;
+        return end == lineEnd || (end < lineEnd && bytes[end] == delimiter);
+    }
+
+    boolean equalsBytes(byte[] text) {
+        return Arrays.equals(bytes, from, to, text, 0, text.length);
+    }
+
+    boolean isAscii() {
+        int bits = 0;
+        for (int index = from; index < to; index++) {
+            bits |= bytes[index];
+        }
+        return bits >= 0;
+    }
+
+    void appendBytes(ColumnBuilder column) {
+        column.appendBytes(bytes, from, length());
+    }
+
+    @Override
+    public int length() {
+        return to - from;
+    }
+
+    @Override
+    public char charAt(int index) {
+        return (char) (bytes[from + index] & 0xFF);
+    }
+
+    @Override
+    public CharSequence subSequence(int start, int end) {
+        return new String(bytes, from + start, end - start, StandardCharsets.ISO_8859_1);
+    }
+
+    /** Decodes the field as UTF-8. */
+    @Override
+    public String toString() {
+        return new String(bytes, from, length(), StandardCharsets.UTF_8);
+    }
+
+    private int findQuoteOr(byte terminator) {
+        int index = from;
+        while (index < lineEnd && bytes[index] != terminator && bytes[index] != '"') {
+            index++;
+        }
+        return index;
+    }
+
+    private void trimField() {
+        while (from < to && charAt(0) <= ' ') {
+            from++;
+        }
+        while (from < to && charAt(length() - 1) <= ' ') {
+            to--;
+        }
+    }
+}

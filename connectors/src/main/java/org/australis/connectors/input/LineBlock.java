@@ -1,0 +1,37 @@
+package org.australis.connectors.input;
+
+import java.util.AbstractList;
+
+/** Consecutive lines of an input, each of which is a whole record. A line is decoded only when it is read as text. */
+final class LineBlock extends AbstractList<TextRecord> {
+    final byte[] bytes;
+    private final int[] starts;
+    private final long firstLineNumber;
+
+    /** Line {@code i} is {@code bytes[starts[i]..starts[i + 1])}, with its LF or CRLF. */
+    LineBlock(byte[] bytes, int[] starts, long firstLineNumber) {
+        this.bytes = bytes;
+        this.starts = starts;
+        this.firstLineNumber = firstLineNumber;
+    }
+
+    @Override
+    public int size() {
+        return starts.length - 1;
+    }
+
+    @Override
+    public TextRecord get(int line) {
+        return LineReader.decodeLine(firstLineNumber + line, bytes, getStart(line), getEnd(line) - getStart(line));
+    }
+
+    int getStart(int line) {
+        return starts[line];
+    }
+
+    /** Returns the offset of the line's terminator. */
+    int getEnd(int line) {
+        int lineFeed = starts[line + 1] - 1;
+        return lineFeed > starts[line] && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+    }
+}
