@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "australis bench peers",
         sortOptions = false,
+        subcommands = {OutageCommand.class, ScalingCommand.class, CsvCommand.class},
         description =
                 "Compare the throughput and the results of Australis, Flink SQL, Hazelcast Jet and hand-written loops.")
 public final class PeersCommand implements Callable<Integer> {

@@ -15,9 +15,14 @@ import org.australis.core.time.Timestamps;
 
 /** A reused view of one row of a batch in Flink's internal format, so that Flink converts only the fields that it reads. */
 final class BatchRowData implements RowData {
-    int tableIndex;
-    Batch batch = Batch.EMPTY;
+    final int tableIndex;
+    private final Batch batch;
     int row;
+
+    BatchRowData(int tableIndex, Batch batch) {
+        this.tableIndex = tableIndex;
+        this.batch = batch;
+    }
 
     @Override
     public int getArity() {

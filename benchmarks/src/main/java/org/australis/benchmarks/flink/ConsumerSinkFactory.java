@@ -12,6 +12,7 @@ import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.sink.SinkV2Provider;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.factories.DynamicTableFactory;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
 import org.australis.benchmarks.workload.LocalReference;
 
@@ -37,7 +38,7 @@ public final class ConsumerSinkFactory implements DynamicTableSinkFactory {
     }
 
     @Override
-    public DynamicTableSink createDynamicTableSink(DynamicTableSinkFactory.Context context) {
+    public DynamicTableSink createDynamicTableSink(DynamicTableFactory.Context context) {
         String id =
                 Objects.requireNonNull(context.getCatalogTable().getOptions().get(REFERENCE.key()));
         return new ConsumerSink(new LocalReference<>(id));

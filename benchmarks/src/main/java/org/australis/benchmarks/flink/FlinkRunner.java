@@ -14,6 +14,7 @@ import org.australis.benchmarks.workload.InputReplay;
 import org.australis.benchmarks.workload.LocalReference;
 import org.australis.benchmarks.workload.ResultDigest;
 import org.australis.benchmarks.workload.Workload;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 
@@ -74,6 +75,17 @@ public final class FlinkRunner {
         }
     }
 
+    @SuppressWarnings("deprecation") // See ReplaySource.
+    static void emitRows(SourceFunction.SourceContext<RowData> context, int tableIndex, Batch batch) {
+        BatchRowData view = new BatchRowData(tableIndex, batch);
+        // Holding the lock for the whole batch saves an atomic instruction per row.
+        synchronized (context.getCheckpointLock()) {
+            for (; view.row < batch.rowCount(); view.row++) {
+                context.collect(view);
+            }
+        }
+    }
+
     static long readTime(RowData row, int column) {
         return row.getTimestamp(column, 3).getMillisecond() * Timestamps.MILLISECOND;
     }
@@ -84,18 +96,9 @@ public final class FlinkRunner {
         @Override
         public void run(SourceContext<RowData> context) {
             InputReplay input = reference.getTarget();
-            BatchRowData view = new BatchRowData();
+
             while (input.advanceTick()) {
-                input.readBatches((tableIndex, batch) -> {
-                    view.tableIndex = tableIndex;
-                    view.batch = batch;
-                    // Holding the lock for the batch saves an atomic instruction per row.
-                    synchronized (context.getCheckpointLock()) {
-                        for (view.row = 0; view.row < batch.rowCount(); view.row++) {
-                            context.collect(view);
-                        }
-                    }
-                });
+                input.readBatches((tableIndex, batch) -> emitRows(context, tableIndex, batch));
                 context.emitWatermark(new Watermark(input.getBoundary() / Timestamps.MILLISECOND - 1));
             }
         }

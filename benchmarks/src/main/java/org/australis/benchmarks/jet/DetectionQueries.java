@@ -49,8 +49,8 @@ final class DetectionQueries {
                         Detection::stream,
                         AggregateOperations.allOf(count, average));
                 chain.<Tuple2<Long, Double>>addWindowSink((output, result) -> {
-                    output.addLong(result.getKey());
-                    output.addDouble(result.getValue());
+                    output.addLong(Objects.requireNonNull(result.f0()));
+                    output.addDouble(Objects.requireNonNull(result.f1()));
                 });
             }
             case C -> {

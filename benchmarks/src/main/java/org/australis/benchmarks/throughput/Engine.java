@@ -2,15 +2,12 @@ package org.australis.benchmarks.throughput;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.australis.benchmarks.flink.FlinkRunner;
 import org.australis.benchmarks.jet.JetRunner;
 import org.australis.benchmarks.loop.LoopRunner;
 import org.australis.benchmarks.workload.InputReplay;
 import org.australis.benchmarks.workload.ResultDigest;
 import org.australis.benchmarks.workload.Workload;
-import org.australis.core.time.Timestamps;
-import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.LocalQuery;
 import org.australis.sql.statement.PlannerOptions;
@@ -54,9 +51,10 @@ public enum Engine {
     }
 
     private static void runAustralis(List<QueryPlan> plans, InputReplay input, List<ResultDigest> digests) {
-        PipelineOptions options = new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE);
-        List<LocalQuery> queries =
-                plans.stream().map(plan -> new LocalQuery(plan, options)).toList();
+
+        List<LocalQuery> queries = plans.stream()
+                .map(plan -> new LocalQuery(plan, Workload.PIPELINE_OPTIONS))
+                .toList();
         while (input.advanceTick()) {
             input.readBatches((tableIndex, batch) -> {
                 String table = input.getTables().get(tableIndex).name();

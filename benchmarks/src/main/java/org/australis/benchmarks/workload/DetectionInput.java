@@ -1,10 +1,15 @@
 package org.australis.benchmarks.workload;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.skywatch.traffic.TrafficSchemas;
@@ -15,10 +20,18 @@ public final class DetectionInput {
     public static final int RATE = 400_000;
     public static final int STREAM_COUNT = 3000;
     public static final int CELL_COUNT = 49_152;
-    public static final int STREAM = TrafficSchemas.DETECTIONS.indexOf("stream_id");
-    public static final int SITE = TrafficSchemas.DETECTIONS.indexOf("site");
-    public static final int CELL = TrafficSchemas.DETECTIONS.indexOf("sky_cell");
-    public static final int SNR = TrafficSchemas.DETECTIONS.indexOf("snr");
+
+    /** The columns that the queries A to E read. */
+    public static final String NARROW_TABLE_SQL = """
+    CREATE TABLE detections (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, site INT NOT NULL,
+                             sky_cell INT NOT NULL, snr DOUBLE NOT NULL)
+      WITH (stream_column = 'stream_id', site_column = 'site');
+    """;
+
+    public static final int STREAM = 1;
+    public static final int SITE = 2;
+    public static final int CELL = 3;
+    public static final int SNR = 4;
 
     private DetectionInput() {}
 
@@ -26,28 +39,77 @@ public final class DetectionInput {
         return new SkyWatchTraffic(seed, rate, SkyWatchTraffic.FULL_SITE_COUNT, RecordedInput.START_TIME);
     }
 
-    /** Records one batch for each region and tick. */
-    public static RecordedInput recordInput(long seed, int rate) {
+    /** Records the narrow table, with one batch for each region and tick. */
+    static RecordedInput recordNarrowTable(long seed, int rate) {
         SkyWatchTraffic traffic = createTraffic(seed, rate);
-        return new RecordedInput(IntStream.range(0, RecordedInput.TICK_COUNT)
-                .mapToObj(tick -> recordTick(traffic, tick))
-                .toList());
+        return recordRegions((regionIndex, tick) -> generateNarrowRows(traffic, regionIndex, tick));
+    }
+
+    static RecordedInput recordSkyWatchTables(long seed, int rate) {
+        SkyWatchTraffic traffic = createTraffic(seed, rate);
+        RecordedInput input = recordRegions((regionIndex, tick) -> generateRegion(traffic, regionIndex, tick));
+        for (long tick = 0; tick < RecordedInput.TICK_COUNT; tick++) {
+            addBatch(input.getBatches(tick), SkyWatchWorkload.NOTICES_TABLE, traffic.generateNotices(tick));
+        }
+        return input;
+    }
+
+    /** Deals the detections out to {@code partCount} inputs, after moving {@code hotShare} of them to cell 0. */
+    public static List<RecordedInput> recordParts(long seed, int partCount, double hotShare) {
+        SkyWatchTraffic traffic = createTraffic(seed, RATE);
+        SplittableRandom random = new SplittableRandom(seed);
+        List<RecordedInput> parts = Stream.generate(() -> new RecordedInput(new ArrayList<>()))
+                .limit(partCount)
+                .toList();
+        for (long tick = 0; tick < RecordedInput.TICK_COUNT; tick++) {
+            Batch batch = narrowRows(traffic.generateAllDetections(tick, tick + 1));
+            int[] cells = batch.getInts(CELL);
+            Arrays.setAll(cells, row -> random.nextDouble() < hotShare ? 0 : cells[row]);
+            for (int part = 0; part < partCount; part++) {
+                int[] rows = IntStream.iterate(part, row -> row < batch.rowCount(), row -> row + partCount)
+                        .toArray();
+                parts.get(part).ticks().add(new ArrayList<>());
+                addBatch(
+                        parts.get(part).ticks().getLast(),
+                        SkyWatchWorkload.DETECTIONS_TABLE,
+                        batch.gather(rows, rows.length));
+            }
+        }
+        return parts;
+    }
+
+    static Batch generateNarrowRows(SkyWatchTraffic traffic, int regionIndex, long tick) {
+        return narrowRows(generateRegion(traffic, regionIndex, tick));
+    }
+
+    private static Batch narrowRows(Batch batch) {
+        if (batch.isEmpty()) {
+            return batch;
+        }
+        Column[] columns = Arrays.copyOf(batch.columns(), SNR + 1);
+        columns[SNR] = batch.getColumn(TrafficSchemas.DETECTIONS.indexOf("snr"));
+        return new Batch(batch.rowCount(), batch.times(), columns);
     }
 
     /** Returns the detections of one region in one tick, with times in whole milliseconds. */
-    public static Batch generateRegion(SkyWatchTraffic traffic, int regionIndex, long tick) {
+    private static Batch generateRegion(SkyWatchTraffic traffic, int regionIndex, long tick) {
         return truncateTimes(Batch.concatenate(SkyWatchWorkload.listSites(regionIndex).stream()
                 .map(site -> traffic.generateDetections(site, tick))
                 .toList()));
     }
 
-    private static List<RecordedInput.EncodedBatch> recordTick(SkyWatchTraffic traffic, int tick) {
-        List<RecordedInput.EncodedBatch> batches = new ArrayList<>();
-        for (int regionIndex = 0; regionIndex < SkyWatchWorkload.FULL_REGION_COUNT; regionIndex++) {
-            addBatch(batches, SkyWatchWorkload.DETECTIONS_TABLE, generateRegion(traffic, regionIndex, tick));
+    private static RecordedInput recordRegions(BiFunction<Integer, Integer, Batch> rowsByRegionAndTick) {
+        List<List<RecordedInput.EncodedBatch>> ticks = new ArrayList<>();
+        for (int tick = 0; tick < RecordedInput.TICK_COUNT; tick++) {
+            ticks.add(new ArrayList<>());
+            for (int regionIndex = 0; regionIndex < SkyWatchWorkload.FULL_REGION_COUNT; regionIndex++) {
+                addBatch(
+                        ticks.getLast(),
+                        SkyWatchWorkload.DETECTIONS_TABLE,
+                        rowsByRegionAndTick.apply(regionIndex, tick));
+            }
         }
-        addBatch(batches, SkyWatchWorkload.NOTICES_TABLE, truncateTimes(traffic.generateNotices(tick)));
-        return batches;
+        return new RecordedInput(ticks);
     }
 
     private static void addBatch(List<RecordedInput.EncodedBatch> batches, String table, Batch rows) {

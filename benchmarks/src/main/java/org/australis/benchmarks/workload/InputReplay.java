@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
@@ -15,10 +16,12 @@ import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 
 /**
  * Hands out ticks of input as fast as an engine takes them: first for a warm-up, and then while it measures the whole
- * process. Each phase lasts for its wall-clock duration, rounded up to two or more whole periods of event time.
+ * process. Each phase lasts for its duration on the wall clock and in the CPU time of the Java threads, so that a loaded
+ * machine does not shorten it, and for two or more whole periods of event time.
  */
 public final class InputReplay {
     private static final int MIN_PERIODS_PER_PHASE = 2;
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final RecordedInput input;
     private final List<TableDefinition> tables;
@@ -32,7 +35,8 @@ public final class InputReplay {
     private long tick = -1;
     private long tupleCount;
 
-    private record Sample(long tick, long tupleCount, long wallNanos, long cpuNanos, long allocatedBytes) {}
+    private record Sample(
+            long tick, long tupleCount, long wallNanos, long threadNanos, long cpuNanos, long allocatedBytes) {}
 
     /** Receives the rows of the table with an index in {@link #getTables}. */
     public interface BatchConsumer {
@@ -62,8 +66,9 @@ public final class InputReplay {
                     tick,
                     tupleCount,
                     System.nanoTime(),
+                    sumThreadCpuNanos(),
                     readProcessCpuNanos(),
-                    ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes()));
+                    THREADS.getTotalThreadAllocatedBytes()));
         }
         return samples.size() <= phaseDurations.size();
     }
@@ -109,9 +114,15 @@ public final class InputReplay {
 
     private boolean isPhaseComplete() {
         Sample start = samples.getLast();
+        long duration = phaseDurations.get(samples.size() - 1).toNanos();
         return tick % periodTickCount == 0
                 && tick - start.tick() >= (long) MIN_PERIODS_PER_PHASE * periodTickCount
-                && System.nanoTime() - start.wallNanos()
-                        >= phaseDurations.get(samples.size() - 1).toNanos();
+                && System.nanoTime() - start.wallNanos() >= duration
+                && sumThreadCpuNanos() - start.threadNanos() >= duration;
+    }
+
+    private static long sumThreadCpuNanos() {
+        return LongStream.of(THREADS.getThreadCpuTime(THREADS.getAllThreadIds()))
+                .sum();
     }
 }

@@ -2,12 +2,13 @@ package org.australis.benchmarks.workload;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
-import java.util.stream.IntStream;
-import java.util.List;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
+
 /**
  * The sink of every engine: a digest of one query's rows for each second of {@code due_ts}, independent of their order.
  * Integers, decimals and timestamps are hashed. So are the length and the first and last byte of a text. Doubles are
@@ -29,7 +30,8 @@ public final class ResultDigest {
     /** The digest of one second. */
     public record Second(long rowCount, long hash, double weightedSum) {
         public boolean agreesWith(Second other) {
-            return rowCount == other.rowCount && hash == other.hash
+            return rowCount == other.rowCount
+                    && hash == other.hash
                     && Math.abs(weightedSum - other.weightedSum) <= RELATIVE_TOLERANCE * Math.abs(weightedSum);
         }
     }
@@ -81,31 +83,39 @@ public final class ResultDigest {
     }
 
     public List<Second> listSeconds(int secondCount) {
-        return IntStream.range(0, secondCount).mapToObj(this::getTotals)
-                .map(totals -> new Second(totals.rowCount, totals.hash, totals.weightedSum)).toList();
+        return IntStream.range(0, secondCount)
+                .mapToObj(this::getTotals)
+                .map(totals -> new Second(totals.rowCount, totals.hash, totals.weightedSum))
+                .toList();
     }
 
     private void addColumn(Column column, int rowCount) {
         switch (column) {
-            case Column.Ints(int[] values, _) -> {
+            case Column.Ints ints -> {
+                int[] values = ints.values();
                 for (int row = 0; row < rowCount; row++) {
                     hashes[row] = hashes[row] * MULTIPLIER + values[row];
                 }
             }
-            case Column.Longs(long[] values, _) -> {
+            case Column.Longs longs -> {
+                long[] values = longs.values();
                 for (int row = 0; row < rowCount; row++) {
                     hashes[row] = hashes[row] * MULTIPLIER + values[row];
                 }
             }
-            case Column.Doubles(double[] values, _) -> {
+            case Column.Doubles doubles -> {
+                double[] values = doubles.values();
                 for (int row = 0; row < rowCount; row++) {
                     sums[row] = sums[row] * COLUMN_WEIGHT + values[row];
                 }
             }
-            case Column.Bytes(int[] offsets, byte[] data, _) -> {
+            case Column.Bytes bytes -> {
+                int[] offsets = bytes.offsets();
+                byte[] data = bytes.data();
                 for (int row = 0; row < rowCount; row++) {
                     int end = offsets[row + 1];
-                    hashes[row] = hashes[row] * MULTIPLIER + abbreviateText(end - offsets[row], data[offsets[row]], data[end - 1]);
+                    hashes[row] = hashes[row] * MULTIPLIER
+                            + abbreviateText(end - offsets[row], data[offsets[row]], data[end - 1]);
                 }
             }
         }

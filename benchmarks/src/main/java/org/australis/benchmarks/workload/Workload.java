@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -13,6 +14,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
@@ -30,6 +33,8 @@ import org.australis.sql.statement.StatementParser;
 public record Workload(String name, List<Statement> statements, List<Variant> variants) {
     public static final List<String> NAMES =
             List.of("A", "B", "C", "D", "E", "skywatch", "q0", "q1", "q2", "q5", "q7", "q8", "q11");
+    public static final PipelineOptions PIPELINE_OPTIONS =
+            new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE);
     private static final int VARIANT_COUNT = 50;
 
     /** Flink has no interval anti-join: it would keep all rows and retract results. */
@@ -51,7 +56,8 @@ public record Workload(String name, List<Statement> statements, List<Variant> va
             case "skywatch" ->
                 new Workload(
                         name,
-                        parseDetectionQueries(
+                        parseScripts(
+                                SkyWatchWorkload.formatSchemaSql(null),
                                 SkyWatchWorkload.listQueries(SkyWatchWorkload.FULL_REGION_COUNT, SKY_WATCH_QUERIES)
                                         .stream()
                                         .map(SkyWatchQuery::sql)),
@@ -62,10 +68,13 @@ public record Workload(String name, List<Statement> statements, List<Variant> va
 
     /** Records the input at {@code rateFactor} times the standard event rate. */
     public RecordedInput recordInput(long seed, double rateFactor) {
+        if (!variants.isEmpty()) {
+            return DetectionInput.recordNarrowTable(seed, (int) (DetectionInput.RATE * rateFactor));
+        }
         MemoryCatalog catalog = MemoryCatalog.fromStatements(statements);
         return catalog.findTable(SkyWatchWorkload.DETECTIONS_TABLE) == null
                 ? NexmarkInput.recordInput(catalog, seed, (int) (NexmarkInput.RATE * rateFactor))
-                : DetectionInput.recordInput(seed, (int) (DetectionInput.RATE * rateFactor));
+                : DetectionInput.recordSkyWatchTables(seed, (int) (DetectionInput.RATE * rateFactor));
     }
 
     public <S extends Statement> List<S> listStatements(Class<S> type) {
@@ -97,12 +106,11 @@ public record Workload(String name, List<Statement> statements, List<Variant> va
     private static Workload combineVariants(String name, List<Variant> variants) {
         Stream<String> scripts = IntStream.range(0, variants.size())
                 .mapToObj(index -> variants.get(index).formatScript("variant_" + index));
-        return new Workload(name, parseDetectionQueries(scripts), variants);
+        return new Workload(name, parseScripts(DetectionInput.NARROW_TABLE_SQL, scripts), variants);
     }
 
-    private static List<Statement> parseDetectionQueries(Stream<String> scripts) {
-        return StatementParser.parseScript(
-                SkyWatchWorkload.formatSchemaSql(null) + scripts.collect(Collectors.joining()));
+    private static List<Statement> parseScripts(String tableSql, Stream<String> scripts) {
+        return StatementParser.parseScript(tableSql + scripts.collect(Collectors.joining()));
     }
 
     private static List<Statement> readNexmarkQuery(String name) {

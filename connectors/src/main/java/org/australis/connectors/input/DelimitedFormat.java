@@ -22,9 +22,12 @@ final class DelimitedFormat implements RecordFormat {
                 .orElse(0);
     }
 
-    Delimiter getDelimiter() { return delimiter; }
+    Delimiter getDelimiter() {
+        return delimiter;
+    }
 
-@Override public FieldNames getFieldNames() {
+    @Override
+    public FieldNames getFieldNames() {
         return names;
     }
 

@@ -50,9 +50,11 @@ public final class Delimiter {
     }
 
     /** Returns the delimiter if it is one ASCII character other than a space, or else 0. */
-byte toAsciiByte() { return character == ' ' || character > Byte.MAX_VALUE ? 0 : (byte) character; }
+    byte toAsciiByte() {
+        return character == ' ' || character > Byte.MAX_VALUE ? 0 : (byte) character;
+    }
 
-/** Returns the fields, without the spaces around them. Throws INVALID if the quoting is malformed. */
+    /** Returns the fields, without the spaces around them. Throws INVALID if the quoting is malformed. */
     List<String> splitFields(String text) {
         List<String> fields = new ArrayList<>();
         if (character == WHITESPACE.character) {

@@ -1,5 +1,9 @@
 package org.australis.connectors.input;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
@@ -7,13 +11,10 @@ import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.nio.charset.StandardCharsets;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Converts delimited lines from bytes to columns, without a string per line or field. It gives up on a block in which
  * any line is not a plain, valid row, and leaves that block to {@link RecordConverter}. It is thread-safe.
@@ -29,19 +30,25 @@ final class DirectConverter {
     /** The column of each field, or -1. */
     private final int[] columnsByField;
 
-    DirectConverter(TableDefinition table, InputLayout layout, FieldNames names, byte delimiter, StreamAssigner streams) {
+    DirectConverter(
+            TableDefinition table, InputLayout layout, FieldNames names, byte delimiter, StreamAssigner streams) {
         this.table = table;
         this.streams = streams;
         this.delimiter = delimiter;
         nullMarker = Objects.requireNonNullElse(layout.nullMarker(), "").getBytes(StandardCharsets.UTF_8);
-        firstCommentCharacter = layout.commentPrefix() == null ? 0 : layout.commentPrefix().charAt(0);
+        firstCommentCharacter =
+                layout.commentPrefix() == null ? 0 : layout.commentPrefix().charAt(0);
         types = table.schema().fields().stream().map(Field::type).toArray(DataType[]::new);
-        List<Integer> fieldsByColumn = table.schema().fields().stream().map(column -> names.findIndex(column.name())).toList();
-        columnsByField = IntStream.range(0, names.size()).map(fieldsByColumn::indexOf).toArray();
+        List<Integer> fieldsByColumn = table.schema().fields().stream()
+                .map(column -> names.findIndex(column.name()))
+                .toList();
+        columnsByField =
+                IntStream.range(0, names.size()).map(fieldsByColumn::indexOf).toArray();
     }
 
     /** Returns one row per line, or null. A line without values, or a repeat of the header, fails for lack of a time. */
-    @Nullable Batch convertLines(LineBlock lines) {
+    @Nullable
+    Batch convertLines(LineBlock lines) {
         BatchBuilder builder = new BatchBuilder(table.schema(), lines.size());
         // The builder has room for all rows, so it keeps this array.
         long[] times = ((Column.Longs) builder.getColumn(table.timeColumn()).build()).values();
@@ -78,7 +85,9 @@ final class DirectConverter {
                     decodeField(field);
                 }
             } else if (column == table.streamColumn() || column == table.siteColumn()) {
-                streamValues[column] = isNull ? null : Values.convertObject(types[column], field.isAscii() ? field : decodeField(field));
+                streamValues[column] = isNull
+                        ? null
+                        : Values.convertObject(types[column], field.isAscii() ? field : decodeField(field));
             } else if (isNull) {
                 Values.appendText(builder.getColumn(column), types[column], null);
             } else {

@@ -1,8 +1,9 @@
 package org.australis.connectors.input;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.australis.core.batch.ColumnBuilder;
-import java.nio.charset.StandardCharsets;
+
 /** Moves over the fields of a line. As a character sequence it is the current field, with one character per byte. */
 final class FieldCursor implements CharSequence {
     private final byte[] bytes;

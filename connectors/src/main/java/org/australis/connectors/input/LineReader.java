@@ -1,11 +1,11 @@
 package org.australis.connectors.input;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts UTF-8 input into lines that end in LF, CRLF or CR. It never reads ahead of the line that it returns. */
@@ -13,9 +13,10 @@ final class LineReader {
     static final int MAX_RECORD_BYTES = 1 << 20;
 
     /** Shorter blocks are not worth a task of their own. */
-static final int MIN_BLOCK_LINE_COUNT = 32;
+    static final int MIN_BLOCK_LINE_COUNT = 32;
 
-private static final int READ_SIZE = 256 << 10; static final char REPLACEMENT_CHARACTER = '\uFFFD';
+    private static final int READ_SIZE = 256 << 10;
+    static final char REPLACEMENT_CHARACTER = '\uFFFD';
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private final Input input;
@@ -26,8 +27,8 @@ private static final int READ_SIZE = 256 << 10; static final char REPLACEMENT_CH
     private int end;
     private long lineCount;
 
-/** No block starts before this many lines have been read, so that no line is examined for a block twice. */
-private long nextBlockLineCount;
+    /** No block starts before this many lines have been read, so that no line is examined for a block twice. */
+    private long nextBlockLineCount;
 
     private boolean afterCarriageReturn;
     private boolean ended;
@@ -66,60 +67,70 @@ private long nextBlockLineCount;
     }
 
     /**
- * Returns the next lines that are in the buffer, end in LF or CRLF, and have paired quotes. Returns null if there are
- * too few; the caller then reads a line.
- */
-@Nullable LineBlock readBlock() throws IOException {
-  if (unreadLine != null || lineCount < nextBlockLineCount) { return null; }
-  skipLineFeed();
-  if (findLineEnd(start) == end) { fillBuffer(); }
-  IntArrayList lineStarts = findLineStarts();
-  int count = lineStarts.size() - 1;
-  if (count < MIN_BLOCK_LINE_COUNT) {
-    nextBlockLineCount = lineCount + count + 1;
-    return null;
-  }
-  int blockEnd = start + lineStarts.getInt(count);
-  LineBlock block = new LineBlock(Arrays.copyOfRange(buffer, start, blockEnd), lineStarts.toIntArray(), lineCount + 1);
-  start = blockEnd;
-  lineCount += count;
-  return block;
-}
+     * Returns the next lines that are in the buffer, end in LF or CRLF, and have paired quotes. Returns null if there are
+     * too few; the caller then reads a line.
+     */
+    @Nullable
+    LineBlock readBlock() throws IOException {
+        if (unreadLine != null || lineCount < nextBlockLineCount) {
+            return null;
+        }
+        skipLineFeed();
+        if (findLineEnd(start) == end) {
+            fillBuffer();
+        }
+        IntArrayList lineStarts = findLineStarts();
+        int count = lineStarts.size() - 1;
+        if (count < MIN_BLOCK_LINE_COUNT) {
+            nextBlockLineCount = lineCount + count + 1;
+            return null;
+        }
+        int blockEnd = start + lineStarts.getInt(count);
+        LineBlock block =
+                new LineBlock(Arrays.copyOfRange(buffer, start, blockEnd), lineStarts.toIntArray(), lineCount + 1);
+        start = blockEnd;
+        lineCount += count;
+        return block;
+    }
 
-/** Makes the next {@link #readLine} return {@code line} again. */
+    /** Makes the next {@link #readLine} return {@code line} again. */
     void unreadLine(TextRecord line) {
         unreadLine = line;
     }
 
     private void skipLineFeed() throws IOException {
-  if (afterCarriageReturn && (start < end || fillBuffer()) && buffer[start] == '\n') { start++; }
-  afterCarriageReturn = false;
-}
-
-/** Returns the offsets from {@link #start} of the lines that can form a block, and of their end. */
-private IntArrayList findLineStarts() {
-  IntArrayList lineStarts = IntArrayList.of(0);
-  boolean isQuoted = false;
-  for (int index = findLowByte(start); index < end; index = findLowByte(index + 1)) {
-    byte next = buffer[index];
-    isQuoted ^= next == '"';
-    if (next == '\n' && !isQuoted) {
-      lineStarts.add(index + 1 - start);
-    } else if (next == '\n' || (next == '\r' && index + 1 < end && buffer[index + 1] != '\n')) {
-      break;
+        if (afterCarriageReturn && (start < end || fillBuffer()) && buffer[start] == '\n') {
+            start++;
+        }
+        afterCarriageReturn = false;
     }
-  }
-  return lineStarts;
-}
 
-/** Finds the next byte that can be a quote or a line terminator, with one comparison per byte. */
-private int findLowByte(int from) {
-  int index = from;
-  while (index < end && buffer[index] > '"') { index++; }
-  return index;
-}
+    /** Returns the offsets from {@link #start} of the lines that can form a block, and of their end. */
+    private IntArrayList findLineStarts() {
+        IntArrayList lineStarts = IntArrayList.of(0);
+        boolean isQuoted = false;
+        for (int index = findLowByte(start); index < end; index = findLowByte(index + 1)) {
+            byte next = buffer[index];
+            isQuoted ^= next == '"';
+            if (next == '\n' && !isQuoted) {
+                lineStarts.add(index + 1 - start);
+            } else if (next == '\n' || (next == '\r' && index + 1 < end && buffer[index + 1] != '\n')) {
+                break;
+            }
+        }
+        return lineStarts;
+    }
 
-private int findLineEnd(int from) {
+    /** Finds the next byte that can be a quote or a line terminator, with one comparison per byte. */
+    private int findLowByte(int from) {
+        int index = from;
+        while (index < end && buffer[index] > '"') {
+            index++;
+        }
+        return index;
+    }
+
+    private int findLineEnd(int from) {
         int index = from;
         while (index < end && buffer[index] != '\n' && buffer[index] != '\r') {
             index++;

@@ -27,7 +27,7 @@ final class RecordConverter {
     private final @Nullable String nullMarker;
     private final @Nullable Assignments assignments;
     private final @Nullable DirectConverter directConverter;
-private final DataType[] types;
+    private final DataType[] types;
 
     /** For each column, the index of its field and of its expression, or -1. */
     private final int[] fieldIndexes;
@@ -58,12 +58,19 @@ private final DataType[] types;
                 .toArray();
         expressionIndexes =
                 IntStream.range(0, columns.size()).map(assignedColumns::indexOf).toArray();
-byte delimiter = format instanceof DelimitedFormat delimited ? delimited.getDelimiter().toAsciiByte() : 0;
-directConverter = delimiter == 0 || assignments != null || table.reference() ? null : new DirectConverter(table, layout, names, delimiter, streams);
-}
+        byte delimiter = format instanceof DelimitedFormat delimited
+                ? delimited.getDelimiter().toAsciiByte()
+                : 0;
+        directConverter = delimiter == 0 || assignments != null || table.reference()
+                ? null
+                : new DirectConverter(table, layout, names, delimiter, streams);
+    }
 
-/** Returns a faster converter for plain lines, or null if the input's layout has none. */
-@Nullable DirectConverter getDirectConverter() { return directConverter; }
+    /** Returns a faster converter for plain lines, or null if the input's layout has none. */
+    @Nullable
+    DirectConverter getDirectConverter() {
+        return directConverter;
+    }
 
     RowChunk convertRecords(List<TextRecord> records) {
         List<Rejection> rejections = new ArrayList<>();

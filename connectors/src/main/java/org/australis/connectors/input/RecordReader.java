@@ -1,12 +1,12 @@
 package org.australis.connectors.input;
 
-import org.australis.core.batch.Batch;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,8 @@ final class RecordReader {
             if (!titles.getRows().isEmpty()) {
                 throw input.createError(titles.getLineNumber(0), "a row of data is above the header");
             }
-            for (TextRecord line; (line = readLineAfterBlocks(lines, converter)) != null; ) { if (isRecord(line)) {
+            for (TextRecord line; (line = readLineAfterBlocks(lines, converter)) != null; ) {
+                if (isRecord(line)) {
                     addRecord(format.hasOpenQuote(line.text()) ? readQuotedLines(line, lines) : line);
                 }
             }
@@ -54,24 +55,27 @@ final class RecordReader {
     }
 
     /** Hands out the blocks that can be converted directly, and returns the line after them. */
-private @Nullable TextRecord readLineAfterBlocks(LineReader lines, RecordConverter general) throws IOException {
-  DirectConverter direct = general.getDirectConverter();
-  for (LineBlock next; direct != null && (next = lines.readBlock()) != null; ) {
-    endChunk();
-    LineBlock block = next;
-    taskConsumer.accept(() -> {
-      Batch rows = direct.convertLines(block);
-      return rows != null ? new RowChunk(input.name(), rows, block, List.of()) : general.convertRecords(block.stream().filter(this::isRecord).toList());
-    });
-  }
-  return lines.readLine();
-}
+    private @Nullable TextRecord readLineAfterBlocks(LineReader lines, RecordConverter general) throws IOException {
+        DirectConverter direct = general.getDirectConverter();
+        for (LineBlock next; direct != null && (next = lines.readBlock()) != null; ) {
+            endChunk();
+            LineBlock block = next;
+            taskConsumer.accept(() -> {
+                Batch rows = direct.convertLines(block);
+                return rows != null
+                        ? new RowChunk(input.name(), rows, block, List.of())
+                        : general.convertRecords(
+                                block.stream().filter(this::isRecord).toList());
+            });
+        }
+        return lines.readLine();
+    }
 
-private boolean isRecord(TextRecord line) {
-  return !line.text().isBlank() && !layout.isComment(line.text());
-}
+    private boolean isRecord(TextRecord line) {
+        return !line.text().isBlank() && !layout.isComment(line.text());
+    }
 
-/** An unclosed quote fails the whole input, since the records after it cannot be told apart. */
+    /** An unclosed quote fails the whole input, since the records after it cannot be told apart. */
     private TextRecord readQuotedLines(TextRecord first, LineReader lines) throws IOException {
         StringBuilder text = new StringBuilder(first.text());
         boolean validUtf8 = first.validUtf8();

@@ -1,26 +1,28 @@
 package org.australis.connectors.input;
 
-import org.australis.protocol.admin.AdminMethods.StreamDescription;
-import java.util.ArrayList;
-import org.australis.core.batch.Batch;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.charset.StandardCharsets;
-import org.australis.sql.statement.StatementParser;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.australis.core.value.Values;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.StatementParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectConverterTest {
-    private static final TableDefinition TABLE = ((Statement.CreateTable) StatementParser.parseScript("""
+    private static final TableDefinition TABLE =
+            ((Statement.CreateTable) StatementParser.parseScript("""
             CREATE TABLE t (name VARCHAR, ts TIMESTAMP(3), id INT NOT NULL, site INT, snr DOUBLE, total BIGINT NOT NULL,
                             price DECIMAL(6, 2)) WITH (stream_column = 'id', site_column = 'site', null = 'NA', comment = '#')
             """).getFirst()).definition();
@@ -28,12 +30,51 @@ class DirectConverterTest {
     private static final StreamDescription STREAM = new StreamDescription("7", "3", "r01", 0);
     private static final StreamAssigner ASSIGNER = new StreamAssigner(TABLE, List.of(STREAM), STREAM, "is unknown");
     private static final List<String> NAMES = List.of("name", "ts", "id", "site", "unused", "snr", "total", "price");
-    private static final List<String> PLAIN_FIELDS = List.of("a", "2027-01-01T00:00:01.5Z", "7", "3", "x", "-1.25", "-12", "3.5");
+    private static final List<String> PLAIN_FIELDS =
+            List.of("a", "2027-01-01T00:00:01.5Z", "7", "3", "x", "-1.25", "-12", "3.5");
 
     /** {@code ~} stands for a byte that is not UTF-8. */
-    private static final List<String> UNUSUAL_FIELDS = List.of("", " ", "NA", "\"NA\"", "\"\"", " 7\t", "\"3\"", "\" 3 \"", " \"3\"", "\"3\" ", "8",
-            "-0", "+7", "7.0", "1e2", "0.12345678901234567", "2147483648", "-9223372036854775808", "nan", "-", ".", "1.2.3", "#7", " #7", "\uFEFF7", "é", "~", "7~", "\uFFFD",
-            "\u20037", "a,b", "\"a,b\"", "\"a\"\"b\"", "a\"b\"", "\"a\"b", "5\" dish", "2027-01-02", "1969-01-01", "2027-02-30 00:00:00", "2027-01-01 00:00:00.0001");
+    private static final List<String> UNUSUAL_FIELDS = List.of(
+            "",
+            " ",
+            "NA",
+            "\"NA\"",
+            "\"\"",
+            " 7\t",
+            "\"3\"",
+            "\" 3 \"",
+            " \"3\"",
+            "\"3\" ",
+            "8",
+            "-0",
+            "+7",
+            "7.0",
+            "1e2",
+            "0.12345678901234567",
+            "2147483648",
+            "-9223372036854775808",
+            "nan",
+            "-",
+            ".",
+            "1.2.3",
+            "#7",
+            " #7",
+            "\uFEFF7",
+            "é",
+            "~",
+            "7~",
+            "\uFFFD",
+            "\u20037",
+            "a,b",
+            "\"a,b\"",
+            "\"a\"\"b\"",
+            "a\"b\"",
+            "\"a\"b",
+            "5\" dish",
+            "2027-01-02",
+            "1969-01-01",
+            "2027-02-30 00:00:00",
+            "2027-01-01 00:00:00.0001");
 
     /** Lines that end in a lone CR never form a block, so they take the general path. */
     @ParameterizedTest
@@ -43,7 +84,8 @@ class DirectConverterTest {
             for (int index = 0; index < NAMES.size(); index++) {
                 List<String> fields = new ArrayList<>(PLAIN_FIELDS);
                 fields.set(index, text);
-                List<String> lines = new ArrayList<>(Collections.nCopies(2 * LineReader.MIN_BLOCK_LINE_COUNT, String.join(",", PLAIN_FIELDS)));
+                List<String> lines = new ArrayList<>(
+                        Collections.nCopies(2 * LineReader.MIN_BLOCK_LINE_COUNT, String.join(",", PLAIN_FIELDS)));
                 lines.addFirst(String.join(",", NAMES));
                 lines.add(3, String.join(",", fields));
 
@@ -56,7 +98,8 @@ class DirectConverterTest {
     void plainAndQuotedLinesNeedNoGeneralPath() {
         byte[] line = "\"é,b\",2027-01-01 00:00:00,,3,x,NA,5,\"1.5\"\r\n".getBytes(StandardCharsets.UTF_8);
 
-        Batch rows = new DirectConverter(TABLE, LAYOUT, new FieldNames(NAMES), (byte) ',', ASSIGNER).convertLines(new LineBlock(line, new int[] {0, line.length}, 1));
+        Batch rows = new DirectConverter(TABLE, LAYOUT, new FieldNames(NAMES), (byte) ',', ASSIGNER)
+                .convertLines(new LineBlock(line, new int[] {0, line.length}, 1));
 
         assertThat(formatRow(rows, 0)).isEqualTo("é,b|2027-01-01T00:00:00Z|7|3|null|5|1.50");
     }
@@ -67,7 +110,8 @@ class DirectConverterTest {
             bytes[index] = bytes[index] == '~' ? (byte) 0xFF : bytes[index];
         }
         List<String> results = new ArrayList<>();
-        try (InputReader reader = new InputReader(TABLE, LAYOUT, List.of(Input.fromStandardInput(new ByteArrayInputStream(bytes))), _ -> ASSIGNER)) {
+        try (InputReader reader = new InputReader(
+                TABLE, LAYOUT, List.of(Input.fromStandardInput(new ByteArrayInputStream(bytes))), _ -> ASSIGNER)) {
             for (RowChunk chunk; (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
                 chunk.getRejections().forEach(rejection -> results.add(rejection + rejection.text()));
                 for (int row = 0; row < chunk.getRows().rowCount(); row++) {
@@ -81,7 +125,8 @@ class DirectConverterTest {
 
     private static String formatRow(Batch rows, int row) {
         return IntStream.range(0, TABLE.schema().size())
-                .mapToObj(column -> Values.formatText(rows.getColumn(column), row, TABLE.schema().getType(column)))
+                .mapToObj(column -> Values.formatText(
+                        rows.getColumn(column), row, TABLE.schema().getType(column)))
                 .collect(Collectors.joining("|"));
     }
 }

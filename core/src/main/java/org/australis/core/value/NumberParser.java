@@ -1,7 +1,7 @@
 package org.australis.core.value;
 
 import com.fasterxml.jackson.core.io.NumberInput;
-import  java.math.BigDecimal;
+import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
@@ -62,22 +62,28 @@ public final class NumberParser {
 
     /** Parses a number, NaN, Inf or Infinity, in any letter case. A finite number that overflows is refused. */
     public static double parseDouble(CharSequence text) {
-  int length = text.length();
-  int start = length > 0 && text.charAt(0) == '-' ? 1 : 0;
-  int point = -1;
-  long digits = 0;
-  for (int index = start; index < length; index++) {
-    char next = text.charAt(index);
-    if (next >= '0' && next <= '9') { digits = digits * 10 + (next - '0'); }
-    else if (next == '.' && point < 0) { point = index; }
-    else { return parseAnyDouble(text.toString()); }
-  }
-  int digitCount = length - start - (point < 0 ? 0 : 1);
-  if (digitCount == 0 || digitCount > MAX_EXACT_DIGIT_COUNT) { return parseAnyDouble(text.toString()); }
-  // Both operands are exact, so the quotient is correctly rounded.
-  double magnitude = (double) digits / (double) POWERS_OF_TEN[point < 0 ? 0 : length - point - 1];
-  return start == 0 ? magnitude : -magnitude;
-}
+        int length = text.length();
+        int start = length > 0 && text.charAt(0) == '-' ? 1 : 0;
+        int point = -1;
+        long digits = 0;
+        for (int index = start; index < length; index++) {
+            char next = text.charAt(index);
+            if (next >= '0' && next <= '9') {
+                digits = digits * 10 + (next - '0');
+            } else if (next == '.' && point < 0) {
+                point = index;
+            } else {
+                return parseAnyDouble(text.toString());
+            }
+        }
+        int digitCount = length - start - (point < 0 ? 0 : 1);
+        if (digitCount == 0 || digitCount > MAX_EXACT_DIGIT_COUNT) {
+            return parseAnyDouble(text.toString());
+        }
+        // Both operands are exact, so the quotient is correctly rounded.
+        double magnitude = (double) digits / (double) POWERS_OF_TEN[point < 0 ? 0 : length - point - 1];
+        return start == 0 ? magnitude : -magnitude;
+    }
 
     private static double parseAnyDouble(String text) {
         String stripped = text.strip();

@@ -42,7 +42,8 @@ public final class TimestampParser {
     public static long parseTimestamp(CharSequence text) {
         try {
             LocalDateTime canonical = parseCanonicalForm(text);
-            return Timestamps.fromInstant(canonical != null ? canonical.toInstant(ZoneOffset.UTC) : parseAnyForm(text.toString()));
+            return Timestamps.fromInstant(
+                    canonical != null ? canonical.toInstant(ZoneOffset.UTC) : parseAnyForm(text.toString()));
         } catch (DateTimeException exception) {
             throw AustralisException.invalid(
                     Values.quoteText(text.toString()) + " is not a valid TIMESTAMP: " + exception.getMessage());

@@ -1,6 +1,5 @@
 package org.australis.core.value;
 
-import org.australis.core.batch.ColumnBuilder;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.time.ZonedDateTime;
 import java.util.Base64;
 import java.util.Locale;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.DataType;
 import org.australis.core.time.Timestamps;
 
@@ -34,17 +34,17 @@ final class ValueConverter {
     }
 
     /** Appends what {@link #convert} returns, without creating an object for a number or a timestamp. */
-static void appendText(ColumnBuilder builder, DataType type, CharSequence text) {
-  switch (type.kind()) {
-    case INT -> builder.appendInt((int) convertInteger(type, text, Integer.MIN_VALUE, Integer.MAX_VALUE));
-    case BIGINT -> builder.appendLong(convertInteger(type, text, Long.MIN_VALUE, Long.MAX_VALUE));
-    case DOUBLE -> builder.appendDouble(NumberParser.parseDouble(text));
-    case TIMESTAMP -> builder.appendLong(requirePrecision(type, text, TimestampParser.parseTimestamp(text)));
-    default -> Values.appendConverted(builder, convert(type, text));
-  }
-}
+    static void appendText(ColumnBuilder builder, DataType type, CharSequence text) {
+        switch (type.kind()) {
+            case INT -> builder.appendInt((int) convertInteger(type, text, Integer.MIN_VALUE, Integer.MAX_VALUE));
+            case BIGINT -> builder.appendLong(convertInteger(type, text, Long.MIN_VALUE, Long.MAX_VALUE));
+            case DOUBLE -> builder.appendDouble(NumberParser.parseDouble(text));
+            case TIMESTAMP -> builder.appendLong(requirePrecision(type, text, TimestampParser.parseTimestamp(text)));
+            default -> Values.appendConverted(builder, convert(type, text));
+        }
+    }
 
-private static boolean convertBoolean(DataType type, Object value) {
+    private static boolean convertBoolean(DataType type, Object value) {
         if (value instanceof Boolean flag) {
             return flag;
         }
@@ -63,10 +63,12 @@ private static boolean convertBoolean(DataType type, Object value) {
             }
         }
         if (value instanceof CharSequence text && !text.isEmpty()) {
-  boolean isNegative = text.charAt(0) == '-';
-  long magnitude = NumberParser.parseDigits(text, isNegative ? 1 : 0, text.length());
-  if (magnitude != NumberParser.NOT_DIGITS && magnitude <= maximum) { return isNegative ? -magnitude : magnitude; }
-}
+            boolean isNegative = text.charAt(0) == '-';
+            long magnitude = NumberParser.parseDigits(text, isNegative ? 1 : 0, text.length());
+            if (magnitude != NumberParser.NOT_DIGITS && magnitude <= maximum) {
+                return isNegative ? -magnitude : magnitude;
+            }
+        }
         BigDecimal decimal = readDecimal(type, value);
         if (decimal.compareTo(BigDecimal.valueOf(minimum)) < 0 || decimal.compareTo(BigDecimal.valueOf(maximum)) > 0) {
             throw createError(value, "is out of range for " + type + " (" + minimum + " to " + maximum + ")");
@@ -118,13 +120,14 @@ private static boolean convertBoolean(DataType type, Object value) {
             default -> Timestamps.toInstant(TimestampParser.parseTimestamp(requireText(type, value)));
         };
         requirePrecision(type, value, Timestamps.fromInstant(instant));
-return instant;
-}
+        return instant;
+    }
 
-private static long requirePrecision(DataType type, Object value, long timestamp) {
-if (timestamp % Math.powExact(10L, 9 - type.precision()) != 0) {
-            throw createError(value, "has more than the " + type.precision() + " fractional digits of " + type); }
-return timestamp;
+    private static long requirePrecision(DataType type, Object value, long timestamp) {
+        if (timestamp % Math.powExact(10L, 9 - type.precision()) != 0) {
+            throw createError(value, "has more than the " + type.precision() + " fractional digits of " + type);
+        }
+        return timestamp;
     }
 
     private static Duration convertInterval(DataType type, Object value) {

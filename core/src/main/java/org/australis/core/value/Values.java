@@ -63,7 +63,12 @@ public final class Values {
     }
 
     /** Parses and appends text. Only a null reference is SQL NULL: the caller applies the file's null marker. */
-    public static void appendText(ColumnBuilder builder, DataType type, @Nullable CharSequence text) { if (text == null) { appendObject(builder, type, null); } else { ValueConverter.appendText(builder, type, text); }
+    public static void appendText(ColumnBuilder builder, DataType type, @Nullable CharSequence text) {
+        if (text == null) {
+            appendObject(builder, type, null);
+        } else {
+            ValueConverter.appendText(builder, type, text);
+        }
     }
 
     public static void appendJson(ColumnBuilder builder, DataType type, @Nullable JsonNode node) {
