@@ -21,6 +21,9 @@ import org.australis.protocol.admin.ClusterStatus;
 
 /** Assembles the services of one node on its endpoint. Use it on the event loop. */
 public final class ClusterNode {
+    /** The spool quota of a replica, in chunks of an ingest log: 96 MiB by default. See journal/spool-quota.md. */
+    private static final int SPOOL_QUOTA_CHUNK_COUNT = 3;
+
     private final Endpoint endpoint;
     private final LongSupplier heapUsedBytes;
     private final ReplicatedCatalog catalog;
@@ -44,7 +47,7 @@ public final class ClusterNode {
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.ingest = new IngestService(endpoint, catalog, topology, maxChunkBytes);
-        this.fragments = new FragmentHost(endpoint, catalog, ingest);
+        this.fragments = new FragmentHost(endpoint, catalog, ingest, SPOOL_QUOTA_CHUNK_COUNT * maxChunkBytes);
     }
 
     /** Recovers the rest of the node's state and starts serving. Call it once. */

@@ -1,15 +1,21 @@
 package org.australis.cluster.fragment;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentProgram;
 import org.australis.engine.PipelineCompiler;
@@ -22,6 +28,7 @@ import org.australis.protocol.feed.MissingInput;
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 final class DeployedQuery {
     private static final long MEMORY_QUOTA_BYTES = 60L << 20;
+    private static final long MIN_FAILOVER_DEADLINE_NANOS = 1200 * Timestamps.MILLISECOND;
     private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
 
     private final Catalog catalog;
@@ -92,6 +99,39 @@ final class DeployedQuery {
                         _ -> StreamMatcher.compile(
                                 getTable(scan).definition(), getScan(scan).streamPredicate()))
                 .matches(stream.name(), stream.site());
+    }
+
+    /**
+     * Returns the ingest members from which a chain reads a scan, home members first. All chains of a query prefer the
+     * same one, which then scans once for all of them. Under a deadline too short for a failover, the chains prefer
+     * different ones, so that one failure delays one chain.
+     */
+    List<String> listScanMembers(ClusterConfig config, int scan, String region, int chain) {
+        PartitionEntry partition = catalog.getSnapshot()
+                .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
+        if (partition == null) {
+            return List.of();
+        }
+        List<String> homeNodes = config.listNodeNames(region);
+        List<String> members = new ArrayList<>(partition.members().stream()
+                .filter(homeNodes::contains)
+                .sorted()
+                .toList());
+        int stage = findConsumerStage(new QueryPlan.StageInput(true, scan));
+        boolean allowsFailover = entry.stages().get(stage).deadlineNanos() >= MIN_FAILOVER_DEADLINE_NANOS;
+        Collections.rotate(members, (allowsFailover ? 0 : chain) + (int) (entry.id() % Math.max(1, members.size())));
+        partition.members().stream()
+                .filter(member -> !homeNodes.contains(member))
+                .forEach(members::add);
+        return members;
+    }
+
+    /** Returns whether some chain reads a scan from {@code node} when nothing has failed. */
+    boolean prefersScanMember(ClusterConfig config, int scan, String region, String node) {
+        int chainCount = getReplicas(findConsumerStage(new QueryPlan.StageInput(true, scan)), 0)
+                .size();
+        return IntStream.range(0, chainCount)
+                .anyMatch(chain -> listScanMembers(config, scan, region, chain).indexOf(node) == 0);
     }
 
     /** Returns how long silence lasts before it is reported as a stall. */

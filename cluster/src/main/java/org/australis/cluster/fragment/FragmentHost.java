@@ -36,6 +36,7 @@ public final class FragmentHost {
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final ScanHost scans;
+    private final long spoolQuotaBytes;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final IngestFloors ingestFloors;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
@@ -43,7 +44,9 @@ public final class FragmentHost {
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
     private long nextRestartNanos;
 
-    public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions) {
+    /** A blocked replica spools {@code spoolQuotaBytes} of its input, and fetches the rest again after healing. */
+    public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions, long spoolQuotaBytes) {
+        this.spoolQuotaBytes = spoolQuotaBytes;
         this.endpoint = endpoint;
         this.catalog = catalog;
         scans = new ScanHost(endpoint, partitions);
@@ -57,6 +60,7 @@ public final class FragmentHost {
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
         scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
+        scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, new RedoExchange(endpoint, replicas)::sendReports);
         scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
             ingestFloors.shareReports();
@@ -177,7 +181,11 @@ public final class FragmentHost {
         if (assignedFragments.contains(id) && findReplica(id) == null) {
             try {
                 StageReplica replica = new StageReplica(
-                        endpoint, catalog, consumerCheckpoints, Objects.requireNonNull(queries.get(id.queryId())), id);
+                        endpoint,
+                        spoolQuotaBytes,
+                        consumerCheckpoints,
+                        Objects.requireNonNull(queries.get(id.queryId())),
+                        id);
                 replicas.put(id, replica);
                 replica.applyCatalog();
             } catch (UncheckedIOException | AustralisException exception) {

@@ -25,6 +25,11 @@ final class OutputDigest {
         this.digest = digest;
     }
 
+    /** Continues from the digest of a peer's output. */
+    void skipTo(long peerDigest) {
+        digest = peerDigest;
+    }
+
     long getValue() {
         return digest;
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.session.Service;
@@ -13,45 +12,43 @@ import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.australis.protocol.session.TrafficClass;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** One attempt to copy a peer's checkpoint and retained output into a new generation of the local store. */
+/**
+ * One attempt to copy a peer's state and the output that the local logs lack. Stable output is the same on every replica,
+ * so it is appended as it arrives, and stays valid if the attempt fails.
+ */
 final class ReplicaDownload implements SessionHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(ReplicaDownload.class);
     private static final long CONNECT_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
 
     /** How far the attempt has come. */
     enum State {
-        REQUESTING,
-        COPYING,
-        SAVING,
-        SAVED,
-        PEER_NOT_AHEAD,
+        RUNNING,
+        /** The peer's state was adopted, or it is not ahead. */
+        DONE,
         FAILED
     }
 
     private final Endpoint endpoint;
-    private final FragmentId id;
-    private final long localCursor;
-    private final long generation;
+    private final StageReplica replica;
+    private final List<Feed> outputs;
+    private final ReplicaUpload.Request request;
     private final long startNanos;
     private final Session session;
-    private State state = State.REQUESTING;
-    private ReplicaStore.@Nullable Recovered copy;
+    private State state = State.RUNNING;
+    private @Nullable Checkpoint checkpoint;
     private int outputIndex;
 
-    ReplicaDownload(Endpoint endpoint, FragmentId id, String peerName, long localCursor, long generation) {
+    ReplicaDownload(Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request) {
         this.endpoint = endpoint;
-        this.id = id;
-        this.localCursor = localCursor;
-        this.generation = generation;
+        this.replica = replica;
+        this.request = request;
+        outputs = replica.getOutputs();
         startNanos = endpoint.monotonicNanos();
         session = endpoint.messenger().connect(peerName, Service.REPLICA_RECOVERY, TrafficClass.BULK, this);
     }
 
     State pollState() {
-        if (state == State.REQUESTING
+        if (state == State.RUNNING
                 && !session.isOpen()
                 && endpoint.monotonicNanos() - startNanos > CONNECT_TIMEOUT_NANOS) {
             abort();
@@ -59,42 +56,30 @@ final class ReplicaDownload implements SessionHandler {
         return state;
     }
 
-    /** Ends the attempt, and deletes the copy unless it is whole. */
     void abort() {
-        session.close();
-        if (state != State.SAVED) {
-            state = State.FAILED;
-            if (copy != null) {
-                copy.store().delete();
-            }
-        }
+        finish(State.FAILED);
     }
 
     @Override
     public void onOpen(Session opened) {
-        opened.send(writer -> {
-            id.write(writer);
-            writer.writeLong(localCursor);
-        });
+        opened.send(request::write);
     }
 
     @Override
     public void onMessage(Session source, WireReader message) {
         try {
-            if (copy != null) {
-                acceptOutput(copy, FeedMessage.read(message));
+            if (checkpoint != null) {
+                acceptOutput(checkpoint, FeedMessage.read(message));
             } else if (message.readBoolean()) {
-                Checkpoint checkpoint = Checkpoint.decode(message.readBytes());
-                copy = new ReplicaStore.Recovered(
-                        ReplicaStore.createEmpty(endpoint.storage(), id, generation, checkpoint.retainedFrom()),
-                        checkpoint);
-                state = State.COPYING;
+                checkpoint = Checkpoint.decode(message.readBytes());
+                for (int index = 0; index < outputs.size(); index++) {
+                    outputs.get(index).skipTo(checkpoint.retainedFrom().get(index));
+                }
             } else {
-                session.close();
-                state = State.PEER_NOT_AHEAD;
+                finish(State.DONE);
             }
         } catch (UncheckedIOException exception) {
-            onError(exception);
+            replica.onFailure(exception);
         }
     }
 
@@ -103,28 +88,19 @@ final class ReplicaDownload implements SessionHandler {
         abort();
     }
 
-    private void acceptOutput(ReplicaStore.Recovered target, FeedMessage message) {
-        List<Feed> outputs = target.store().getOutputs();
+    private void acceptOutput(Checkpoint copy, FeedMessage message) {
         if (message instanceof FeedMessage.Data data) {
             outputs.get(outputIndex).accept(data.segment(), false);
-        } else if (outputs.get(outputIndex).getStableFrontier()
-                < target.checkpoint().cursor()) {
+        } else if (outputs.get(outputIndex).getStableFrontier() < copy.cursor()) {
             abort();
         } else if (++outputIndex == outputs.size()) {
-            session.close();
-            state = State.SAVING;
-            Futures.addCallbacks(
-                    target.store().save(target.checkpoint()),
-                    _ -> {
-                        target.store().close();
-                        state = State.SAVED;
-                    },
-                    this::onError);
+            finish(State.DONE);
+            replica.adoptState(copy);
         }
     }
 
-    private void onError(RuntimeException error) {
-        LOG.warn("Cannot store a copy of {}: {}", id, error.getMessage());
-        abort();
+    private void finish(State finalState) {
+        session.close();
+        state = finalState;
     }
 }

@@ -2,7 +2,6 @@ package org.australis.cluster.fragment;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
@@ -14,64 +13,41 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The durable state of a stage replica: its output logs and a checkpoint that they reach. State copied from a peer goes
- * into a new generation, which counts once its checkpoint is durable.
- */
+/** The durable state of a stage replica: its output logs and a checkpoint that they reach. */
 final class ReplicaStore {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
     private static final FileFormat FORMAT = new FileFormat("ACKP", 2);
-    private static final String GENERATION_PREFIX = "generation-";
 
     /** A store and the checkpoint found in it. */
     record Recovered(ReplicaStore store, Checkpoint checkpoint) {}
 
-    private final Storage storage;
-    private final String directory;
-    private final long generation;
     private final List<Feed> outputs = new ArrayList<>();
     private final SnapshotFile checkpointFile;
     private boolean closed;
 
-    private ReplicaStore(Storage storage, FragmentId id, long generation, List<Long> outputStarts) {
-        this.storage = storage;
-        this.generation = generation;
-        directory = getDirectory(id, generation);
+    private ReplicaStore(Storage storage, FragmentId id, List<Long> outputStarts) {
+        String directory = id.toDirectory();
         checkpointFile = openCheckpointFile(storage, directory);
         for (long start : outputStarts) {
             outputs.add(new Feed(storage, directory + "/output-" + outputs.size(), start));
         }
     }
 
-    static ReplicaStore createEmpty(Storage storage, FragmentId id, long generation, List<Long> outputStarts) {
-        storage.delete(getDirectory(id, generation));
-        return new ReplicaStore(storage, id, generation, outputStarts);
+    /** Deletes what the fragment's directory holds. */
+    static ReplicaStore createEmpty(Storage storage, FragmentId id, List<Long> outputStarts) {
+        storage.delete(id.toDirectory());
+        return new ReplicaStore(storage, id, outputStarts);
     }
 
-    /** Opens the newest generation that is whole and deletes the others. Returns null if there is none. */
+    /** Opens the store. Returns null if it has no checkpoint or is damaged. */
     static @Nullable Recovered recover(Storage storage, FragmentId id) {
-        Recovered recovered = null;
-        for (String name : storage.list(id.toDirectory()).reversed()) {
-            if (recovered == null && name.startsWith(GENERATION_PREFIX)) {
-                recovered = recoverGeneration(storage, id, Long.parseLong(name.substring(GENERATION_PREFIX.length())));
-                if (recovered != null) {
-                    continue;
-                }
-            }
-            storage.delete(id.toDirectory() + "/" + name);
-        }
-        return recovered;
-    }
-
-    private static @Nullable Recovered recoverGeneration(Storage storage, FragmentId id, long generation) {
         try {
-            byte[] bytes =
-                    openCheckpointFile(storage, getDirectory(id, generation)).read();
+            byte[] bytes = openCheckpointFile(storage, id.toDirectory()).read();
             if (bytes == null) {
                 return null;
             }
             Checkpoint checkpoint = Checkpoint.decode(bytes);
-            ReplicaStore store = new ReplicaStore(storage, id, generation, checkpoint.retainedFrom());
+            ReplicaStore store = new ReplicaStore(storage, id, checkpoint.retainedFrom());
             if (store.outputs.stream().allMatch(output -> output.getStableFrontier() >= checkpoint.cursor())) {
                 return new Recovered(store, checkpoint);
             }
@@ -82,13 +58,9 @@ final class ReplicaStore {
             if (!FragmentFailures.isCorruption(exception)) {
                 throw exception;
             }
-            LOG.warn("Discarding {}: {}", getDirectory(id, generation), exception.getMessage());
+            LOG.warn("Discarding {}: {}", id.toDirectory(), exception.getMessage());
             return null;
         }
-    }
-
-    long getGeneration() {
-        return generation;
     }
 
     List<Feed> getOutputs() {
@@ -119,15 +91,6 @@ final class ReplicaStore {
         closed = true;
         checkpointFile.close();
         outputs.forEach(Feed::close);
-    }
-
-    void delete() {
-        close();
-        storage.delete(directory);
-    }
-
-    private static String getDirectory(FragmentId id, long generation) {
-        return id.toDirectory() + "/" + GENERATION_PREFIX + String.format(Locale.ROOT, "%09d", generation);
     }
 
     private static SnapshotFile openCheckpointFile(Storage storage, String directory) {

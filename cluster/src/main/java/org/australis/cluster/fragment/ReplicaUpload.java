@@ -1,15 +1,40 @@
 package org.australis.cluster.fragment;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import org.australis.core.io.Scheduler;
 import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 import org.australis.protocol.exchange.BacklogSender;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a replica's state to a peer that is behind: a flag, a checkpoint, and then each output log as in a fetch. */
+/** Sends a replica's state to a peer that is behind: a flag, a checkpoint, and then what each output log lacks, as in a fetch. */
 final class ReplicaUpload implements SessionHandler {
+    /**
+     * The first and only message of the peer.
+     *
+     * @param needsCheckpointAhead whether only a durable checkpoint beyond {@code cursor} makes a copy worth its cost
+     * @param outputEnds the stable frontier of each of the peer's outputs
+     */
+    record Request(FragmentId fragment, long cursor, boolean needsCheckpointAhead, List<Long> outputEnds) {
+        void write(WireWriter writer) {
+            fragment.write(writer);
+            writer.writeLong(cursor);
+            writer.writeBoolean(needsCheckpointAhead);
+            writer.writeList(outputEnds, WireWriter::writeLong);
+        }
+
+        static Request read(WireReader reader) {
+            return new Request(
+                    FragmentId.read(reader),
+                    reader.readLong(),
+                    reader.readBoolean(),
+                    reader.readList(WireReader::readLong));
+        }
+    }
+
     private final FragmentHost host;
     private final Scheduler scheduler;
     private @Nullable BacklogSender sender;
@@ -20,14 +45,15 @@ final class ReplicaUpload implements SessionHandler {
     }
 
     @Override
-    public void onMessage(Session session, WireReader request) {
-        StageReplica replica = host.findReplica(FragmentId.read(request));
+    public void onMessage(Session session, WireReader message) {
+        Request request = Request.read(message);
+        StageReplica replica = host.findReplica(request.fragment());
         if (replica == null) {
             // The replica may still be starting, so the peer must ask again.
             session.close();
             return;
         }
-        Checkpoint checkpoint = replica.captureStateAheadOf(request.readLong());
+        Checkpoint checkpoint = replica.captureStateAheadOf(request.cursor(), request.needsCheckpointAhead());
         if (checkpoint == null) {
             session.send(writer -> writer.writeBoolean(false));
             return;
@@ -38,7 +64,8 @@ final class ReplicaUpload implements SessionHandler {
         });
         ArrayDeque<BacklogSender.Cursor> cursors = new ArrayDeque<>();
         for (long retainedFrom : checkpoint.retainedFrom()) {
-            cursors.add(replica.openCursor(cursors.size(), retainedFrom, checkpoint.cursor()));
+            long from = Math.max(retainedFrom, request.outputEnds().get(cursors.size()));
+            cursors.add(replica.openCursor(cursors.size(), from, checkpoint.cursor()));
         }
         sender = new BacklogSender(scheduler, session, target -> {
             if (!cursors.getFirst().sendNext(target)) {

@@ -69,6 +69,10 @@ final class RunningScan implements FeedProvider, Fragment.Output {
         publishStall();
     }
 
+    DeployedQuery getQuery() {
+        return query;
+    }
+
     ScanInput getInput() {
         return input;
     }

@@ -22,9 +22,13 @@ import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.FeedId;
 import org.jspecify.annotations.Nullable;
 
-/** Starts scans when consumers ask for them, and stops them when none is left. */
+/**
+ * Starts scans when consumers ask for them. A spare member stops one when no consumer is left. The preferred member keeps
+ * it running, so that the consumers that return after a split find its recent output, instead of starting it cold.
+ */
 final class ScanHost {
     private static final long IDLE_TIMEOUT_NANOS = 100 * Timestamps.MILLISECOND;
+    private static final long PREFERENCE_CHECK_PERIOD_NANOS = 2 * Timestamps.SECOND;
     /** Deadlines are rounded down to this, so that more scans share an SUnion. */
     private static final long DEADLINE_RESOLUTION_NANOS = 50 * Timestamps.MILLISECOND;
 
@@ -71,6 +75,7 @@ final class ScanHost {
             scan.start();
         }
         lastUseNanos.put(key, endpoint.monotonicNanos());
+        scan.publishStall();
         return scan;
     }
 
@@ -89,6 +94,8 @@ final class ScanHost {
             if (scan.hasSubscribers()) {
                 lastUseNanos.put(key, now);
                 scan.publishStall();
+            } else if (now - lastUseNanos.getOrDefault(key, now) > IDLE_TIMEOUT_NANOS && isPreferred(key, scan)) {
+                lastUseNanos.put(key, now + PREFERENCE_CHECK_PERIOD_NANOS);
             }
         });
         closeScans(key -> now - lastUseNanos.getOrDefault(key, now) > IDLE_TIMEOUT_NANOS);
@@ -96,6 +103,13 @@ final class ScanHost {
 
     void retainQueries(LongPredicate isRunning) {
         closeScans(key -> !isRunning.test(key.queryId()));
+    }
+
+    private boolean isPreferred(ScanKey key, RunningScan scan) {
+        DeployedQuery query = scan.getQuery();
+        return !scan.isClosed()
+                && query.getTable(key.scan()).membershipVersion() == key.membershipVersion()
+                && query.prefersScanMember(endpoint.config(), key.scan(), key.region(), endpoint.name());
     }
 
     private static ScanInput.Key createInputKey(

@@ -9,11 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -40,7 +40,6 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             long deadlineNanos,
             long boundaryGrid) {}
 
-    private static final long RECENT_INPUT_NANOS = 500 * Timestamps.MILLISECOND;
     private static final long LONG_STALL_NANOS = 3 * Timestamps.SECOND;
 
     private record StreamChannel(PartitionView.StreamView stream) implements Channel {
@@ -65,17 +64,14 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     private final Map<Span, List<MissingInput>> missingBySpan = new HashMap<>();
     private List<MissingInput> stalledOn = List.of();
     private long lastInputNanos;
-    private long lastReceiveNanos;
-    private long inputAgeNanos;
-    private long minInputAgeNanos = Long.MAX_VALUE;
-    private final Clock clock;
+
     private final Runnable resetListener;
 
     ScanInput(Environment environment, Key key, PartitionView view, Runnable resetListener) {
         this.key = key;
         this.view = view;
         this.resetListener = resetListener;
-        clock = environment.clock();
+
         lastInputNanos = environment.clock().monotonicNanos();
         channels = key.streamIndexes().stream()
                 .mapToObj(index -> new StreamChannel(view.getStreams().get(index)))
@@ -98,13 +94,6 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     SUnion getUnion() {
         return union;
-    }
-
-    /** Returns how much older the newest live segment was on arrival than the youngest so far, or 0 if none is recent. */
-    long getExcessInputAgeNanos() {
-        return minInputAgeNanos == Long.MAX_VALUE || clock.monotonicNanos() - lastReceiveNanos > RECENT_INPUT_NANOS
-                ? 0
-                : inputAgeNanos - minInputAgeNanos;
     }
 
     long getRetainedFrom() {
@@ -177,7 +166,12 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
                 : missingBySpan.computeIfAbsent(new Span(from, to), this::findMissing);
     }
 
-    Batch readRows(long from, long to) {
+    /** Reads a stable span. The result decodes its rows, and may be called on another thread. */
+    Supplier<Batch> readBacklog(long from, long to) {
+        return view.readBacklog(from, to);
+    }
+
+    private Batch readRows(long from, long to) {
         if (from < view.getRetainedFrom()) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
@@ -192,11 +186,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         if (Arrays.stream(streamIndexes).anyMatch(key.streamIndexes()::get)) {
             clearCaches();
             boolean isLive = originNanos != PartitionView.NO_ORIGIN;
-            if (isLive) {
-                lastReceiveNanos = clock.monotonicNanos();
-                inputAgeNanos = lastReceiveNanos - originNanos;
-                minInputAgeNanos = Math.min(minInputAgeNanos, inputAgeNanos);
-            }
+
             union.recordChange(new Span(from, to), isLive);
             union.recordBoundary(from, to, isLive ? originNanos : OriginTimeline.NO_ORIGIN);
         }

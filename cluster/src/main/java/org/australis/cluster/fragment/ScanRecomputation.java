@@ -1,13 +1,13 @@
 package org.australis.cluster.fragment;
 
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.Bucket;
+import org.australis.dpc.FragmentInput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
 import org.australis.protocol.admin.Futures;
@@ -59,7 +59,7 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     public void onWritable() {
         if (!busy && session.isWritable()) {
             busy = true;
-            queue.submit(scan.getInput(), lane.getCursor(), this::runStep);
+            queue.submit(this, lane.getCursor());
         }
     }
 
@@ -75,8 +75,12 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         return true;
     }
 
-    /** A recomputation that has ended stays busy, so it is not queued again. */
-    private CompletableFuture<?> runStep() {
+    ScanInput getInput() {
+        return scan.getInput();
+    }
+
+    /** Returns false after ending the answer. The recomputation then stays busy, so it is not queued again. */
+    boolean needsStep() {
         ScanInput input = scan.getInput();
         if (scan.isClosed() || !session.isOpen()) {
             session.close();
@@ -86,37 +90,33 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         } else if (lane.getCursor() < input.getRetainedFrom()) {
             session.send(new FeedMessage.Trimmed(Timestamps.add(input.getRetainedFrom(), program.lookback()))::write);
         } else {
-            try {
-                return computeSegment(lane.prepareStep(
-                        queue.selectInput(input, lane.getCursor()),
-                        end,
-                        input.getUnion().getStableFrontier()));
-            } catch (RuntimeException exception) {
-                onFailure(exception);
-            }
-        }
-        return CompletableFuture.completedFuture(true);
-    }
-
-    private CompletableFuture<?> computeSegment(Supplier<Optional<Bucket>> step) {
-        CompletableFuture<Optional<Segment>> result =
-                scheduler.offload(() -> step.get().map(encoder));
-        return result.handle((segment, error) -> {
-            if (error != null) {
-                onFailure(Futures.unwrapError(error));
-            } else {
-                segment.ifPresent(rows -> {
-                    isStable &= rows.isStable();
-                    session.send(new FeedMessage.Data(rows, OriginTimeline.NO_ORIGIN, true)::write);
-                });
-                busy = false;
-                onWritable();
-            }
             return true;
-        });
+        }
+        return false;
     }
 
-    private void onFailure(RuntimeException error) {
+    /** Starts a step that reads {@code input} up to {@code limit} at most. {@code endListener} runs when it has ended. */
+    void startStep(FragmentInput input, long limit, Runnable endListener) {
+        Supplier<Optional<Bucket>> step = lane.prepareStep(
+                input, Math.min(end, limit), getInput().getUnion().getStableFrontier());
+        Futures.addCallbacks(
+                scheduler.offloadInBackground(() -> step.get().map(encoder)),
+                segment -> {
+                    endListener.run();
+                    segment.ifPresent(rows -> {
+                        isStable &= rows.isStable();
+                        session.send(new FeedMessage.Data(rows, OriginTimeline.NO_ORIGIN, true)::write);
+                    });
+                    busy = false;
+                    onWritable();
+                },
+                error -> {
+                    endListener.run();
+                    onFailure(error);
+                });
+    }
+
+    void onFailure(RuntimeException error) {
         scan.onFailure(error);
         session.close();
     }

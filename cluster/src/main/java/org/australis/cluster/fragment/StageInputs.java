@@ -1,7 +1,6 @@
 package org.australis.cluster.fragment;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,9 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
-import org.australis.cluster.catalog.Catalog;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
@@ -34,14 +30,14 @@ import org.jspecify.annotations.Nullable;
 final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     /** A scan that is half a deadline, and at least this far, behind the other inputs is also requested from another ingest member. */
     private static final long MIN_LAG_NANOS = 600 * Timestamps.MILLISECOND;
-
-    private static final long MIN_FAILOVER_DEADLINE_NANOS = 1200 * Timestamps.MILLISECOND;
+    /** More slow inputs than this show a general overload, which further scans would deepen. */
+    private static final int MAX_HEDGED_SLOW_COUNT = 2;
 
     /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
     private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
 
     private final Endpoint endpoint;
-    private final Catalog catalog;
+
     private final DeployedQuery query;
     private final FragmentId id;
     private final String directory;
@@ -54,24 +50,21 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     private final Map<Integer, Long> membershipVersionsByScan = new TreeMap<>();
     private final Map<Integer, ScanSites> sitesByScan = new TreeMap<>();
     private final SUnion union;
-    private final IsolationDetector isolation;
 
     /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
     StageInputs(
             Endpoint endpoint,
-            Catalog catalog,
             DeployedQuery query,
             FragmentId id,
             long start,
             Consumer<RuntimeException> failureListener) {
         this.endpoint = endpoint;
-        this.catalog = catalog;
+
         this.query = query;
         this.id = id;
         this.start = start;
         this.failureListener = failureListener;
-        isolation = new IsolationDetector(
-                endpoint.monotonicNanos(), endpoint.environment().random());
+
         directory = id.toDirectory() + "/spool";
         endpoint.storage().delete(directory);
         union = new SUnion(
@@ -104,32 +97,61 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     void poll() {
-        int unreachableCount = 0;
-        int uncommittedCount = 0;
+        long deadlineNanos = query.getEntry().stages().get(id.stage()).deadlineNanos();
+        long lagNanos = Math.max(MIN_LAG_NANOS, deadlineNanos / 2);
+        int slowCount = 0;
         for (InputChannel channel : channels) {
-            if (!channel.getReceiver().isAnyReplicaResponsive()) {
-                unreachableCount++;
-            } else if (channel.getReceiver().isProducerTentative()) {
-                uncommittedCount++;
+            if (union.isLagging(channel.getLiveFrontier(), lagNanos)
+                    && channel.getReceiver().isAnyReplicaProducing()) {
+                slowCount++;
             }
         }
-        boolean isPostponed =
-                isolation.update(endpoint.monotonicNanos(), channels.size(), unreachableCount, uncommittedCount);
-        InputChannel onlyChannel = isolation.limitsFetches(endpoint.monotonicNanos())
-                ? channels.stream()
-                        .filter(channel -> channel.getReceiver().hasStableBacklog())
-                        .findFirst()
-                        .orElse(null)
-                : null;
-        channels.forEach(channel -> channel.getReceiver()
-                .setFetchPostponed(isPostponed || (onlyChannel != null && !channel.equals(onlyChannel))));
-        long deadlineNanos = query.getEntry().stages().get(id.stage()).deadlineNanos();
         for (InputChannel channel : channels) {
-            channel.getReceiver()
-                    .poll(
-                            union.isLagging(channel.getLiveFrontier(), Math.max(MIN_LAG_NANOS, deadlineNanos / 2)),
-                            deadlineNanos / 4);
+            boolean isLagging =
+                    slowCount <= MAX_HEDGED_SLOW_COUNT && union.isLagging(channel.getLiveFrontier(), lagNanos);
+            channel.getReceiver().poll(isLagging, deadlineNanos / 4);
         }
+    }
+
+    /** Returns whether some channel has input beyond its stable frontier. */
+    boolean hasUnstableInput() {
+        for (InputChannel channel : channels) {
+            if (channel.getLiveFrontier() > channel.getStableFrontier()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether every channel has stable input after {@code cursor}, or can fetch some. */
+    boolean hasStableInputAfter(long cursor) {
+        return emptyScans.isEmpty()
+                && channels.stream()
+                        .allMatch(channel -> channel.getStableFrontier() > cursor
+                                || channel.getReceiver().hasStableBacklog());
+    }
+
+    /** Returns the event-time nanoseconds before {@code end} that are not spooled as stable, summed over the channels. */
+    double measureBacklog(long end) {
+        return channels.stream()
+                .mapToDouble(channel -> Math.max(0, (double) end - channel.getStableFrontier()))
+                .sum();
+    }
+
+    void setFetchPostponed(boolean isPostponed) {
+        channels.forEach(channel -> channel.getReceiver().setFetchPostponed(isPostponed));
+    }
+
+    /** Divides {@code quotaBytes} among the channels. Input from {@code neededFrom} on is kept in any case. */
+    void applyQuota(long quotaBytes, long neededFrom) {
+        channels.forEach(
+                channel -> channel.getFeed().applyQuota(Math.ceilDiv(quotaBytes, channels.size()), neededFrom));
+    }
+
+    /** Continues at the cursor of a state that was copied from a peer. */
+    void skipTo(long time) {
+        channels.forEach(channel -> channel.getFeed().skipTo(time));
+        trim(time);
     }
 
     /** Returns the unreachable input if no input can arrive; otherwise an empty list. */
@@ -171,7 +193,13 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     void trim(long time) {
-        channels.forEach(channel -> channel.getFeed().trim(time));
+        for (InputChannel channel : channels) {
+            long previousFrontier = channel.getStableFrontier();
+            channel.getFeed().trim(time);
+            if (channel.getStableFrontier() > previousFrontier) {
+                union.scheduleRefresh();
+            }
+        }
     }
 
     void close() {
@@ -267,7 +295,11 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                         List.copyOf(getSitesByRegion(scan).getOrDefault(region, Set.of())),
                         "",
                         start),
-                () -> listMembersByPreference(new PartitionId(tableName, region))));
+                () -> query.listScanMembers(
+                        endpoint.config(),
+                        scan,
+                        region,
+                        query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name()))));
     }
 
     /** A site can join a region without a fence, and so without new channels. */
@@ -297,27 +329,5 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), start);
         channels.add(new InputChannel(
                 port, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producerSupplier, replicaSupplier));
-    }
-
-    /**
-     * Puts the home members first. All chains of a query prefer the same one, which then scans once for all of them. Under
-     * a deadline too short for a failover, the chains prefer different ones, so that one failure delays one chain.
-     */
-    private List<String> listMembersByPreference(PartitionId partition) {
-        PartitionEntry entry = catalog.getSnapshot().find(PartitionEntry.KIND, partition.toString());
-        if (entry == null) {
-            return List.of();
-        }
-        List<String> homeNodes = endpoint.config().listNodeNames(partition.region());
-        List<String> members = new ArrayList<>(
-                entry.members().stream().filter(homeNodes::contains).sorted().toList());
-        boolean allowsFailover =
-                query.getEntry().stages().get(id.stage()).deadlineNanos() >= MIN_FAILOVER_DEADLINE_NANOS;
-        int chain = allowsFailover
-                ? 0
-                : query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name());
-        Collections.rotate(members, chain + (int) (id.queryId() % Math.max(1, members.size())));
-        entry.members().stream().filter(member -> !homeNodes.contains(member)).forEach(members::add);
-        return members;
     }
 }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import org.australis.cluster.catalog.Catalog;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -35,18 +35,20 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private static final long CHECKPOINT_PERIOD_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
-    private final Catalog catalog;
+    private final long spoolQuotaBytes;
     private final ConsumerCheckpoints consumerCheckpoints;
     private final DeployedQuery query;
     private final FragmentId id;
     private final QueryPlan.StageInput step;
     private final FragmentProgram program;
     private final ReplicaStore store;
-    private final Lane stableLane;
+
     private final OutputDigest digest;
     private final ReplicaRecovery recovery;
     private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
+    private Lane stableLane;
     private @Nullable StageInputs inputs;
+    private @Nullable BacklogController backlog;
     private @Nullable Fragment fragment;
     private List<MissingInput> stalledOn = List.of();
     private long checkpointTime;
@@ -57,12 +59,12 @@ final class StageReplica implements FeedProvider, Fragment.Output {
 
     StageReplica(
             Endpoint endpoint,
-            Catalog catalog,
+            long spoolQuotaBytes,
             ConsumerCheckpoints consumerCheckpoints,
             DeployedQuery query,
             FragmentId id) {
         this.endpoint = endpoint;
-        this.catalog = catalog;
+        this.spoolQuotaBytes = spoolQuotaBytes;
         this.consumerCheckpoints = consumerCheckpoints;
         this.query = query;
         this.id = id;
@@ -71,21 +73,17 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         ReplicaStore.Recovered recovered = ReplicaStore.recover(endpoint.storage(), id);
         if (recovered == null) {
             store = ReplicaStore.createEmpty(
-                    endpoint.storage(), id, 0, Collections.nCopies(query.countOutputs(step), program.start()));
+                    endpoint.storage(), id, Collections.nCopies(query.countOutputs(step), program.start()));
             stableLane = Lane.createEmpty(program, program.start());
         } else {
             store = recovered.store();
-            stableLane = new Lane(
-                    program,
-                    program.factory()
-                            .restore(new WireReader(recovered.checkpoint().state())),
-                    recovered.checkpoint().cursor());
+            stableLane = restoreLane(recovered.checkpoint());
         }
         digest = new OutputDigest(recovered == null ? 0 : recovered.checkpoint().digest());
         checkpointTime = stableLane.getCursor();
         nextCheckpointNanos =
                 endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
-        recovery = new ReplicaRecovery(endpoint, query, id, store.getGeneration(), recovered != null);
+        recovery = new ReplicaRecovery(endpoint, query, id, recovered != null);
         store.getOutputs()
                 .forEach(output -> broadcasters.add(new LiveBroadcaster(endpoint, output.getStableFrontier())));
     }
@@ -102,13 +100,11 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         }
         if (inputs == null || inputs.isOutdated()) {
             closeInputs();
-            StageInputs newInputs =
-                    new StageInputs(endpoint, catalog, query, id, stableLane.getCursor(), this::onFailure);
+            StageInputs newInputs = new StageInputs(endpoint, query, id, stableLane.getCursor(), this::onFailure);
             newInputs.reportCheckpoint(checkpointTime);
             inputs = newInputs;
-            fragment = new Fragment(
-                    endpoint.environment(), program, newInputs.getUnion(), stableLane, Fragment.Backlog.PROCESS, this);
-            fragment.start();
+            backlog = new BacklogController(endpoint, query, id, newInputs, spoolQuotaBytes);
+            startFragment(newInputs);
         }
         inputs.updateReplicas();
     }
@@ -124,10 +120,16 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 stop(upstreamFailure);
             }
         }
-        if (recovery.poll(stableLane.getCursor(), inputs != null && inputs.isTrimmed())) {
-            LOG.info("Copied the state of {} from a peer", getName());
-            close();
-        } else if (!savingCheckpoint
+        controlBacklog();
+        if (closed) {
+            return;
+        }
+        recovery.poll(
+                this,
+                stableLane.getCursor(),
+                inputs != null && inputs.isTrimmed(),
+                backlog == null ? null : backlog.findCopySource());
+        if (!savingCheckpoint
                 && stableLane.getCursor() > checkpointTime
                 && isStateUsable()
                 && endpoint.monotonicNanos() >= nextCheckpointNanos) {
@@ -135,10 +137,28 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         }
     }
 
-    /** Returns the current state if this replica's checkpoint is beyond {@code peerCursor}; otherwise null. */
+    /** Continues from a peer's state, which the output logs must reach, unless the stable lane has passed it. */
+    void adoptState(Checkpoint copy) {
+        if (copy.cursor() <= stableLane.getCursor()) {
+            return;
+        }
+        LOG.info("Copied the state of {} from a peer", getName());
+        stableLane = restoreLane(copy);
+        digest.skipTo(copy.digest());
+        nextCheckpointNanos = 0;
+        broadcasters.forEach(broadcaster -> broadcaster.announceStableFrontier(copy.cursor()));
+        if (fragment != null && inputs != null && backlog != null) {
+            fragment.close();
+            backlog.skipTo(copy.cursor());
+            startFragment(inputs);
+        }
+    }
+
+    /** Returns the current state if the stable lane, or else its checkpoint, is beyond {@code peerCursor}; otherwise null. */
     @Nullable
-    Checkpoint captureStateAheadOf(long peerCursor) {
-        boolean isAhead = checkpointTime > peerCursor && isStateUsable();
+    Checkpoint captureStateAheadOf(long peerCursor, boolean needsCheckpointAhead) {
+        boolean isAhead =
+                (needsCheckpointAhead ? checkpointTime : stableLane.getCursor()) > peerCursor && isStateUsable();
         return isAhead
                 ? Checkpoint.capture(
                         stableLane,
@@ -166,6 +186,16 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 stableLane.getPipeline().estimateStateBytes(),
                 stableLane.getPipeline().getErrorCount(),
                 isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure);
+    }
+
+    List<Feed> getOutputs() {
+        return store.getOutputs();
+    }
+
+    /** Returns null if the replica has stopped. */
+    @Nullable
+    BacklogController findBacklogController() {
+        return backlog;
     }
 
     OutputDigest getDigest() {
@@ -251,7 +281,29 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         broadcasters.forEach(broadcaster -> broadcaster.announceFailure(reason));
     }
 
+    private Lane restoreLane(Checkpoint checkpoint) {
+        return new Lane(program, program.factory().restore(new WireReader(checkpoint.state())), checkpoint.cursor());
+    }
+
+    private void startFragment(StageInputs source) {
+        fragment = new Fragment(
+                endpoint.environment(), program, source.getUnion(), stableLane, Fragment.Backlog.PROCESS, this);
+        fragment.start();
+    }
+
+    private void controlBacklog() {
+        if (fragment != null && inputs != null && backlog != null) {
+            try {
+                backlog.update(stableLane.getCursor(), getOutputs().getFirst().getLiveFrontier(), !stalledOn.isEmpty());
+                inputs.trim(fragment.getOldestCursor());
+            } catch (UncheckedIOException | AustralisException exception) {
+                onFailure(exception);
+            }
+        }
+    }
+
     private void closeInputs() {
+        backlog = null;
         if (fragment != null) {
             fragment.close();
             fragment = null;

@@ -1,6 +1,7 @@
 package org.australis.cluster.ingest;
 
 import java.util.List;
+import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 
@@ -73,6 +74,12 @@ public interface PartitionView {
      * and older ones through a bounded cache of decoded batches.
      */
     Batch read(long from, long to);
+
+    /**
+     * Reads the logged rows of all streams in {@code [from, to)} without the caches of live input. The result decodes
+     * them, and may be called on another thread.
+     */
+    Supplier<Batch> readBacklog(long from, long to);
 
     /** Keeps rows at or after {@code time} from being trimmed, whatever the retention. The initial value keeps all. */
     void setConsumerFloor(long time);

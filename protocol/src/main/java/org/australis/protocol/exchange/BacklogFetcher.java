@@ -61,10 +61,17 @@ final class BacklogFetcher implements SessionHandler {
 
     void setPostponed(boolean isPostponed) {
         postponed = isPostponed;
+        if (postponed) {
+            close();
+        }
+    }
+
+    boolean isPostponed() {
+        return postponed;
     }
 
     boolean isFetchingStable() {
-        return postponed || (request != null && !isTentativeFetch);
+        return request != null && !isTentativeFetch;
     }
 
     /** Notes that live segments or revisions before {@code time} may have been missed. */
@@ -78,7 +85,7 @@ final class BacklogFetcher implements SessionHandler {
 
     /** Starts a fetch if a replica has announced stable segments that the feed lacks. */
     void fetchStable(List<Upstream> upstreams) {
-        if (postponed) {
+        if (postponed || !feed.hasSpaceForBacklog()) {
             return;
         }
         long from = feed.getStableFrontier();
@@ -127,6 +134,7 @@ final class BacklogFetcher implements SessionHandler {
         SpanSet dueSpans = new SpanSet();
         dueSpans.add(lastStableFrontier, Math.min(unverifiedEnd, best.getLiveFrontier()));
         feed.findGaps(lastStableFrontier, best.getLiveFrontier()).forEach(gap -> dueSpans.add(gap.from(), gap.to()));
+        dueSpans.remove(Timestamps.BEGINNING, feed.getEvictedEnd());
         verifiedSpans.toList().forEach(span -> dueSpans.remove(span.from(), span.to()));
         Span newest = dueSpans.findLast();
         if (newest != null) {
@@ -177,7 +185,12 @@ final class BacklogFetcher implements SessionHandler {
     public void onMessage(Session sender, WireReader reader) {
         lastActivityNanos = endpoint.monotonicNanos();
         switch (FeedMessage.read(reader)) {
-            case FeedMessage.Data data -> receiver.acceptFetched(data.segment());
+            case FeedMessage.Data data -> {
+                receiver.acceptFetched(data.segment());
+                if (!isTentativeFetch && feed.isStablePrefixFull()) {
+                    close();
+                }
+            }
             case FeedMessage.FetchDone _ -> finishFetch();
             case FeedMessage.Trimmed trimmed -> abandonFetch(trimmed.retainedFrom());
             case FeedMessage unexpected ->

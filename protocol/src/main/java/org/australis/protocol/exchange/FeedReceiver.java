@@ -62,6 +62,7 @@ public final class FeedReceiver {
     private final Mode mode;
     private final Listener listener;
     private final BacklogFetcher fetcher;
+    private final LagProbe lagProbe = new LagProbe();
     private final StallDetector stallDetector = new StallDetector();
     private final RejectedVersions rejectedVersions = new RejectedVersions();
     private List<String> replicaNames = List.of();
@@ -106,7 +107,9 @@ public final class FeedReceiver {
             return;
         }
         if (mode == Mode.FIRST_HEALTHY) {
-            updateHedge(isLagging, Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
+            updateHedge(
+                    lagProbe.update(endpoint.monotonicNanos(), isLagging),
+                    Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
         }
         for (Segment segment : rejectedVersions.removeDueSegments(endpoint.monotonicNanos())) {
             updateFeed(segment, () -> feed.replaceSpansLackingInputOf(segment), OriginTimeline.NO_ORIGIN, true);
@@ -151,23 +154,13 @@ public final class FeedReceiver {
                 .orElse(Timestamps.BEGINNING);
     }
 
-    /** Holds back new fetches, or allows them again. */
+    /** Abandons the current fetch and holds back new ones, or allows them again. */
     public void setFetchPostponed(boolean isPostponed) {
         fetcher.setPostponed(isPostponed);
     }
 
     public boolean isFetchingStable() {
-        return fetcher.isFetchingStable();
-    }
-
-    /** Returns whether a replica's newest output is tentative. */
-    public boolean isProducerTentative() {
-        for (Upstream upstream : upstreams) {
-            if (upstream.getLiveFrontier() > upstream.getStableFrontier()) {
-                return true;
-            }
-        }
-        return false;
+        return fetcher.isFetchingStable() || (fetcher.isPostponed() && hasStableBacklog());
     }
 
     /** Returns whether a replica has announced stable segments that the feed lacks. */
@@ -175,9 +168,9 @@ public final class FeedReceiver {
         return upstreams.stream().anyMatch(upstream -> upstream.getStableFrontier() > feed.getStableFrontier());
     }
 
-    public boolean isAnyReplicaResponsive() {
+    public boolean isAnyReplicaProducing() {
         for (Upstream upstream : upstreams) {
-            if (upstream.isResponsive(HEDGE_SILENCE_NANOS)) {
+            if (upstream.isProducing(HEDGE_SILENCE_NANOS)) {
                 return true;
             }
         }

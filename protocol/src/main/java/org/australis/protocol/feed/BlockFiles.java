@@ -23,10 +23,14 @@ final class BlockFiles {
     private static final FileFormat FORMAT = new FileFormat("ASEG", 1);
     private static final long MAX_FILE_BYTES = 8 << 20;
 
-    /** One file. Block i starts at byte {@code positions[i]} and ends at time {@code blockEnds[i]}. */
-    private record FileIndex(String path, LongArrayList positions, LongArrayList blockEnds) {
-        FileIndex(String path) {
-            this(path, new LongArrayList(), new LongArrayList());
+    /**
+     * One file. Block i starts at byte {@code positions[i]} and ends at time {@code blockEnds[i]}.
+     *
+     * @param offset the bytes that this process had appended to earlier files
+     */
+    private record FileIndex(String path, long offset, LongArrayList positions, LongArrayList blockEnds) {
+        FileIndex(String path, long offset) {
+            this(path, offset, new LongArrayList(), new LongArrayList());
         }
 
         long getEnd() {
@@ -46,6 +50,7 @@ final class BlockFiles {
     private final Set<String> unsyncedPaths = new LinkedHashSet<>();
     private @Nullable RecordFile activeFile;
     private long nextFileNumber;
+    private long appendedBytes;
     private List<Segment> cachedBlock = List.of();
 
     BlockFiles(Storage storage, String directory) {
@@ -71,7 +76,7 @@ final class BlockFiles {
     }
 
     private FileIndex recoverFile(String path, long start) {
-        FileIndex index = new FileIndex(path);
+        FileIndex index = new FileIndex(path, 0);
         RecordFile file;
         try {
             file = RecordFile.open(storage, path, FORMAT);
@@ -99,7 +104,8 @@ final class BlockFiles {
         writer.writeList(block, (target, segment) -> segment.write(target));
         boolean startsFile = activeFile == null || activeFile.size() >= MAX_FILE_BYTES;
         FileIndex index = startsFile
-                ? new FileIndex(directory + "/" + String.format(Locale.ROOT, "%012d.log", nextFileNumber++))
+                ? new FileIndex(
+                        directory + "/" + String.format(Locale.ROOT, "%012d.log", nextFileNumber++), appendedBytes)
                 : filesByEnd.lastEntry().getValue();
         if (startsFile) {
             close();
@@ -113,12 +119,19 @@ final class BlockFiles {
             throw exception;
         }
         activeFile = file;
+        appendedBytes = index.offset() + file.size();
         if (!startsFile) {
             filesByEnd.pollLastEntry();
         }
         index.blockEnds().add(block.getLast().to());
         filesByEnd.put(index.getEnd(), index);
         unsyncedPaths.add(index.path());
+    }
+
+    /** Returns the size of the blocks from the one that contains {@code time} on, if this process has appended them. */
+    long countBytesFrom(long time) {
+        FileIndex index = filesByEnd.higherEntry(time).getValue();
+        return appendedBytes - index.offset() - index.positions().getLong(index.findBlock(time));
     }
 
     /** Returns the end of the block that contains {@code time}. */

@@ -17,6 +17,8 @@ public final class Feed {
     private final SegmentLog log;
     private final Overlay overlay;
     private long liveFrontier;
+    private long quotaBytes = Long.MAX_VALUE;
+    private long evictedEnd = Timestamps.BEGINNING;
 
     /** Opens the feed in a directory. Stored stable segments that are contiguous from {@code start} are kept. */
     public Feed(Storage storage, String directory, long start) {
@@ -66,7 +68,7 @@ public final class Feed {
         }
         liveFrontier = Math.max(liveFrontier, segment.to());
         Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
-        if (overlay.isEmpty() && incoming.isStable() && incoming.from() == log.getEnd()) {
+        if (overlay.isEmpty() && incoming.isStable() && incoming.from() == log.getEnd() && !isStablePrefixFull()) {
             log.append(incoming);
             return List.of(new Span(incoming.from(), incoming.to()));
         }
@@ -162,9 +164,48 @@ public final class Feed {
         return cursor == from ? limit : Math.min(cursor, limit);
     }
 
-    /** Discards the stable segments before {@code time}. */
+    /** Discards the stable segments before {@code time}. Under a quota, this may advance the stable frontier. */
     public void trim(long time) {
         log.trim(time);
+        extendStablePrefix();
+    }
+
+    /** Continues at {@code time} if the stable prefix ends before it. The owner needs nothing earlier any more. */
+    public void skipTo(long time) {
+        if (time > log.getEnd()) {
+            log.skipTo(time);
+            overlay.removeBefore(time);
+            liveFrontier = Math.max(liveFrontier, time);
+            extendStablePrefix();
+        }
+    }
+
+    /**
+     * Limits the size of a consumer's feed. The stable prefix grows only up to the quota, and later segments wait beyond
+     * it. If those exceed the rest of the quota, the ones before {@code neededFrom} are evicted, to be fetched again.
+     */
+    public void applyQuota(long newQuotaBytes, long neededFrom) {
+        quotaBytes = newQuotaBytes;
+        if (!overlay.isEmpty()
+                && neededFrom > evictedEnd
+                && log.countBytes() + overlay.getSpilledBytes() >= quotaBytes) {
+            overlay.removeBefore(neededFrom);
+            evictedEnd = neededFrom;
+        }
+    }
+
+    /** Returns the time before which a gap may be due to the quota. */
+    public long getEvictedEnd() {
+        return evictedEnd;
+    }
+
+    public boolean isStablePrefixFull() {
+        return log.countBytes() >= quotaBytes;
+    }
+
+    /** Returns whether enough of the quota is free to make a fetch worth its start. */
+    public boolean hasSpaceForBacklog() {
+        return log.countBytes() <= quotaBytes / 2;
     }
 
     /** Returns a future that completes when the stable prefix is durable. Calls must not overlap. */
@@ -184,13 +225,24 @@ public final class Feed {
     }
 
     private void store(Segment segment) {
-        if (!segment.isStable() || segment.from() > log.getEnd()) {
+        if (!segment.isStable() || segment.from() > log.getEnd() || isStablePrefixFull()) {
             overlay.put(segment);
-            return;
+        } else {
+            appendStable(segment);
+            extendStablePrefix();
         }
-        for (Segment next = segment; next != null && next.isStable(); next = overlay.findStartingAt(log.getEnd())) {
-            log.append(next.loadIntoMemory());
-            overlay.removeBefore(log.getEnd());
+    }
+
+    private void extendStablePrefix() {
+        for (Segment next = overlay.findStartingAt(log.getEnd());
+                next != null && next.isStable() && !isStablePrefixFull();
+                next = overlay.findStartingAt(log.getEnd())) {
+            appendStable(next);
         }
+    }
+
+    private void appendStable(Segment segment) {
+        log.append(segment.loadIntoMemory());
+        overlay.removeBefore(log.getEnd());
     }
 }

@@ -1,10 +1,14 @@
 package org.australis.protocol.feed;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.australis.core.batch.Batch;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.RecordFile;
@@ -13,11 +17,16 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
-/** The disjoint segments of a feed beyond its stable frontier. Older rows spill to files that are never synced. */
+/**
+ * The disjoint segments of a feed beyond its stable frontier. Older rows spill to files that are never synced. Adjacent
+ * segments are merged as they spill, so the index takes about 0.5% of their size.
+ */
 final class Overlay {
     private static final FileFormat FORMAT = new FileFormat("AOVL", 1);
-    private static final long MAX_MEMORY_BYTES = 128 << 10;
-    private static final long MAX_FILE_BYTES = 8 << 20;
+    private static final long MAX_MEMORY_BYTES = 64 << 10;
+    private static final long MAX_MERGED_BYTES = 48 << 10;
+    /** A file holds this much or a quarter of all, so few are open and little is left when their rows are removed. */
+    private static final long MIN_FILE_BYTES = 256 << 10;
 
     /** A spill file. It is needed until the stable frontier reaches {@code end}. */
     private record SpillFile(String path, RecordFile file, long end) {}
@@ -30,12 +39,17 @@ final class Overlay {
     private final ArrayDeque<Segment> unspilled = new ArrayDeque<>();
     private final ArrayDeque<SpillFile> spillFiles = new ArrayDeque<>();
     private long unspilledBytes;
+    private long spilledBytes;
     private long nextFileNumber;
 
     Overlay(Storage storage, String directory) {
         this.storage = storage;
         this.directory = directory;
         storage.delete(directory);
+    }
+
+    long getSpilledBytes() {
+        return spilledBytes;
     }
 
     boolean isEmpty() {
@@ -83,11 +97,11 @@ final class Overlay {
             stableCoverage.add(segment.from(), segment.to());
         }
         if (segment.getRowCount() > 0) {
-            while (unspilledBytes > MAX_MEMORY_BYTES) {
-                spillOldest();
-            }
             unspilled.addLast(segment);
             unspilledBytes += segment.estimateBytes();
+            while (unspilledBytes - segment.estimateBytes() > MAX_MEMORY_BYTES) {
+                spillOldest();
+            }
         }
     }
 
@@ -99,6 +113,7 @@ final class Overlay {
         }
         while (!spillFiles.isEmpty() && spillFiles.getFirst().end() <= time) {
             SpillFile spillFile = spillFiles.removeFirst();
+            spilledBytes -= spillFile.file().size() - RecordFile.HEADER_BYTES;
             spillFile.file().close();
             storage.delete(spillFile.path());
         }
@@ -119,14 +134,52 @@ final class Overlay {
     }
 
     private void spillOldest() {
-        Segment segment = unspilled.getFirst();
-        if (spillFiles.isEmpty() || spillFiles.getLast().file().size() >= MAX_FILE_BYTES) {
+        List<Segment> run = findMergeableRun(unspilled.getFirst());
+        Segment segment = run.size() == 1
+                ? run.getFirst()
+                : Segment.create(
+                        run.getFirst().from(),
+                        run.getLast().to(),
+                        Batch.concatenate(run.stream().map(Segment::decodeRows).toList()),
+                        run.getFirst().missing());
+        spill(segment);
+        if (run.size() > 1) {
+            segmentsByStart.subMap(segment.from(), segment.to()).clear();
+            segmentsByStart.put(segment.from(), segment);
+        }
+        Set<Payload> payloads = run.stream().map(Segment::payload).collect(Collectors.toSet());
+        while (!unspilled.isEmpty() && payloads.contains(unspilled.getFirst().payload())) {
+            unspilledBytes -= unspilled.removeFirst().estimateBytes();
+        }
+    }
+
+    /** Returns {@code oldest} and, if it is still stored whole, the small segments that follow it and lack the same input. */
+    private List<Segment> findMergeableRun(Segment oldest) {
+        List<Segment> run = new ArrayList<>();
+        long byteCount = 0;
+        for (Segment next = segmentsByStart.get(oldest.from()); next != null; next = segmentsByStart.get(next.to())) {
+            byteCount += next.estimateBytes();
+            if (byteCount > MAX_MERGED_BYTES
+                    || next.payload().isSpilled()
+                    || !next.payload().isWithin(next.from(), next.to())
+                    || !next.missing().equals(oldest.missing())) {
+                break;
+            }
+            run.add(next);
+        }
+        return !run.isEmpty() && run.getFirst().payload().equals(oldest.payload()) ? run : List.of(oldest);
+    }
+
+    private void spill(Segment segment) {
+        if (spillFiles.isEmpty() || spillFiles.getLast().file().size() >= Math.max(MIN_FILE_BYTES, spilledBytes / 4)) {
             String path = directory + "/" + nextFileNumber++;
             spillFiles.addLast(new SpillFile(path, RecordFile.open(storage, path, FORMAT), Timestamps.BEGINNING));
         }
-        segment.payload().spill(spillFiles.getLast().file());
+        RecordFile file = spillFiles.getLast().file();
+        long previousSize = file.size();
+        segment.payload().spill(file);
+        spilledBytes += file.size() - previousSize;
         SpillFile last = spillFiles.removeLast();
         spillFiles.addLast(new SpillFile(last.path(), last.file(), Math.max(last.end(), segment.to())));
-        unspilledBytes -= unspilled.removeFirst().estimateBytes();
     }
 }

@@ -65,6 +65,10 @@ final class Payload {
         return byteCount;
     }
 
+    boolean isSpilled() {
+        return bytes == null;
+    }
+
     boolean overlaps(long from, long to) {
         return minTime < to && maxTime >= from;
     }

@@ -68,9 +68,22 @@ final class SegmentLog {
         }
     }
 
+    /** Returns about the size of the segments that have been appended and not trimmed. */
+    long countBytes() {
+        return tailBytes + (start < getTailStart() ? files.countBytesFrom(start) : 0);
+    }
+
+    /** Restarts the log at a time after its end. The earlier files stay until {@link #trim}, for an older checkpoint. */
+    void skipTo(long time) {
+        flush();
+        files.close();
+        start = time;
+        end = time;
+    }
+
     void trim(long time) {
         start = Math.max(start, Math.min(time, end));
-        files.trim(start);
+        files.trim(Math.min(time, end));
         while (!tail.isEmpty() && tail.getFirst().to() <= start) {
             tailBytes -= tail.removeFirst().estimateBytes();
         }

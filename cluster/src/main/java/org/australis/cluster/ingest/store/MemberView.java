@@ -7,8 +7,11 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.StreamState;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.state.Coverage;
 import org.australis.cluster.ingest.state.PartitionState;
@@ -90,13 +93,28 @@ public final class MemberView implements PartitionView {
 
     @Override
     public Batch read(long from, long to) {
+        requireRetained(from, to);
+        return readResults.getOrLoad(new Span(from, to), () -> store.readRows(from, to));
+    }
+
+    @Override
+    public Supplier<Batch> readBacklog(long from, long to) {
+        requireRetained(from, to);
+        EntryLog log = store.getLog();
+        List<EncodedEntry> entries = new ArrayList<>();
+        log.visitSegments(log.getContiguousStart(), from, to, (index, _) -> entries.add(log.readEntry(index)));
+        return () -> Batch.concatenate(entries.reversed().stream()
+                .map(entry -> entry.decodeRows().slice(from, to))
+                .toList());
+    }
+
+    private void requireRetained(long from, long to) {
         if (from < getRetainedFrom()) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
                     "cannot read " + new Span(from, to) + ": this member has no rows before "
                             + Timestamps.format(getRetainedFrom()));
         }
-        return readResults.getOrLoad(new Span(from, to), () -> store.readRows(from, to));
     }
 
     public long getConsumerFloor() {

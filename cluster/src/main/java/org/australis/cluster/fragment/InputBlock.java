@@ -1,0 +1,59 @@
+package org.australis.cluster.fragment;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.dpc.FragmentInput;
+import org.australis.protocol.feed.MissingInput;
+
+/** The rows of a span that is stable for a set of streams. The recomputations that pass the span together share it. */
+final class InputBlock implements FragmentInput {
+    /** Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted. */
+    private static final int ROW_COUNT = 40_960;
+
+    private final ScanInput.Key key;
+    private final Span span;
+    private final CompletableFuture<Batch> rows;
+
+    /** Reads a block that begins at {@code from} and ends by {@code limit}, and decodes it outside the loop. */
+    InputBlock(Scheduler scheduler, ScanInput input, long from, long limit) {
+        key = input.getKey();
+        span = new Span(from, input.findStepEnd(from, limit, ROW_COUNT));
+        rows = scheduler.offloadInBackground(input.readBacklog(from, span.to()));
+    }
+
+    CompletableFuture<Batch> getRows() {
+        return rows;
+    }
+
+    boolean contains(ScanInput input, long time) {
+        return span.from() <= time
+                && time < span.to()
+                && key.partition().equals(input.getKey().partition())
+                && key.streamIndexes().equals(input.getKey().streamIndexes());
+    }
+
+    @Override
+    public List<? extends Channel> getChannels() {
+        return List.of();
+    }
+
+    @Override
+    public long findStepEnd(long from, long limit, int maxRowCount) {
+        return Math.min(limit, span.to());
+    }
+
+    @Override
+    public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
+        sink.accept(rows.resultNow(), 0);
+        return List.of();
+    }
+
+    @Override
+    public Batch selectRows(Batch blockRows, long from, long to) {
+        return span.equals(new Span(from, to)) ? blockRows : blockRows.slice(from, to);
+    }
+}
