@@ -14,7 +14,9 @@ import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.NodeStatus;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
 
 /** Prints a status as tables. */
 final class StatusPrinter {
@@ -122,7 +124,7 @@ final class StatusPrinter {
                 .orElseGet(() -> describeMissing(query.missing()));
         return List.of(
                 query.name(),
-                formatEnum(query.state()),
+                formatState(query.state(), query.findCorrection()),
                 Durations.formatDuration(query.maxDelayNanos()),
                 Timestamps.format(query.stableFrontier()),
                 Timestamps.format(query.liveFrontier()),
@@ -134,12 +136,23 @@ final class StatusPrinter {
                 String.valueOf(fragment.stage()),
                 String.valueOf(fragment.partition()),
                 fragment.node(),
-                formatEnum(fragment.state()),
+                formatState(fragment.state(), fragment.correction()),
                 Timestamps.format(fragment.stableFrontier()),
                 Timestamps.format(fragment.liveFrontier()),
                 Math.ceilDiv(fragment.stateBytes(), 1024) + " KiB",
                 String.valueOf(fragment.errorCount()),
                 describeFragmentWait(fragment));
+    }
+
+    private static String formatState(FeedState state, ClusterStatus.@Nullable Correction correction) {
+        if (correction == null) {
+            return formatEnum(state);
+        }
+        Long remainingNanos = correction.remainingNanos();
+        return formatEnum(state) + " " + (int) (100 * correction.progress()) + "%"
+                + (remainingNanos == null
+                        ? ""
+                        : ", " + Math.ceilDiv(remainingNanos, Timestamps.SECOND) + " s remaining");
     }
 
     private static String describeFragmentWait(FragmentStatus fragment) {

@@ -15,6 +15,7 @@ import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a cluster's status as JSON, with ISO 8601 timestamps. */
 public final class StatusJsonWriter {
@@ -77,6 +78,7 @@ public final class StatusJsonWriter {
         generator.writeStringField("name", query.name());
         generator.writeStringField("max_delay", Durations.formatDuration(query.maxDelayNanos()));
         writeProgress(query.state(), query.stableFrontier(), query.liveFrontier(), query.missing());
+        writeCorrection(query.findCorrection());
         generator.writeArrayFieldStart("fragments");
         for (FragmentStatus fragment : query.fragments()) {
             generator.writeStartObject();
@@ -84,6 +86,7 @@ public final class StatusJsonWriter {
             generator.writeNumberField("partition", fragment.partition());
             generator.writeStringField("node", fragment.node());
             writeProgress(fragment.state(), fragment.stableFrontier(), fragment.liveFrontier(), fragment.missing());
+            writeCorrection(fragment.correction());
             generator.writeNumberField("state_bytes", fragment.stateBytes());
             generator.writeNumberField("error_count", fragment.errorCount());
             JsonFields.writeUnlessEmpty(generator, "failure", fragment.failure());
@@ -91,6 +94,18 @@ public final class StatusJsonWriter {
         }
         generator.writeEndArray();
         generator.writeEndObject();
+    }
+
+    private void writeCorrection(ClusterStatus.@Nullable Correction correction) throws IOException {
+        if (correction != null) {
+            generator.writeObjectFieldStart("correction");
+            generator.writeNumberField("progress", correction.progress());
+            Long remainingNanos = correction.remainingNanos();
+            if (remainingNanos != null) {
+                generator.writeNumberField("remaining_seconds", Math.ceilDiv(remainingNanos, Timestamps.SECOND));
+            }
+            generator.writeEndObject();
+        }
     }
 
     private void writeProgress(FeedState state, long stableFrontier, long liveFrontier, List<MissingInput> missing)

@@ -46,6 +46,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private final OutputDigest digest;
     private final ReplicaRecovery recovery;
     private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
+    private final CorrectionEstimator correction = new CorrectionEstimator();
     private Lane stableLane;
     private @Nullable StageInputs inputs;
     private @Nullable BacklogController backlog;
@@ -185,7 +186,8 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 stalledOn.isEmpty() ? output.getMissingAtLiveFrontier() : stalledOn,
                 stableLane.getPipeline().estimateStateBytes(),
                 stableLane.getPipeline().getErrorCount(),
-                isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure);
+                isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure,
+                state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
 
     List<Feed> getOutputs() {
@@ -293,8 +295,10 @@ final class StageReplica implements FeedProvider, Fragment.Output {
 
     private void controlBacklog() {
         if (fragment != null && inputs != null && backlog != null) {
+            long liveFrontier = getOutputs().getFirst().getLiveFrontier();
+            correction.recordFrontiers(endpoint.monotonicNanos(), stableLane.getCursor(), liveFrontier);
             try {
-                backlog.update(stableLane.getCursor(), getOutputs().getFirst().getLiveFrontier(), !stalledOn.isEmpty());
+                backlog.update(stableLane.getCursor(), liveFrontier, !stalledOn.isEmpty());
                 inputs.trim(fragment.getOldestCursor());
             } catch (UncheckedIOException | AustralisException exception) {
                 onFailure(exception);

@@ -106,6 +106,18 @@ class ReplicaReplacerTest {
                 frontier == null
                         ? List.of()
                         : List.of(new FragmentStatus(
-                                1, 0, 0, node, FeedState.STABLE, frontier, frontier, frontier, List.of(), 0, 0, "")));
+                                1,
+                                0,
+                                0,
+                                node,
+                                FeedState.STABLE,
+                                frontier,
+                                frontier,
+                                frontier,
+                                List.of(),
+                                0,
+                                0,
+                                "",
+                                null)));
     }
 }

@@ -1,9 +1,11 @@
 package org.australis.protocol.admin;
 
+import java.util.Comparator;
 import java.util.List;
 import org.australis.core.time.Span;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one node can see it. Timestamps are event-time nanoseconds.
@@ -39,7 +41,26 @@ public record ClusterStatus(
             long stableFrontier,
             long liveFrontier,
             List<MissingInput> missing,
-            List<FragmentStatus> fragments) {}
+            List<FragmentStatus> fragments) {
+        /** Returns the correction of the most advanced output replica, or null unless the query is correcting. */
+        public @Nullable Correction findCorrection() {
+            return fragments.stream()
+                    .filter(_ -> state == FeedState.CORRECTING)
+                    .max(Comparator.comparingInt(FragmentStatus::stage)
+                            .thenComparingLong(FragmentStatus::stableFrontier))
+                    .map(FragmentStatus::correction)
+                    .orElse(null);
+        }
+    }
+
+    /**
+     * How far a correction has come.
+     *
+     * @param progress the stable share of the output since the fault began, from 0 to 1
+     * @param remainingNanos the estimated time until the output is stable and current; null while the backlog is not
+     *     shrinking
+     */
+    public record Correction(double progress, @Nullable Long remainingNanos) {}
 
     /**
      * One replica of a fragment.
@@ -47,6 +68,7 @@ public record ClusterStatus(
      * @param checkpointTime the time up to which its state and output are durable
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
+     * @param correction null unless the replica is correcting
      */
     public record FragmentStatus(
             long queryId,
@@ -60,5 +82,6 @@ public record ClusterStatus(
             List<MissingInput> missing,
             long stateBytes,
             long errorCount,
-            String failure) {}
+            String failure,
+            @Nullable Correction correction) {}
 }

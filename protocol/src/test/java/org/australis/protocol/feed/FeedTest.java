@@ -115,6 +115,63 @@ class FeedTest {
     }
 
     @Test
+    void quotaEvictsTheMiddleOfASpoolAndAFetchRestoresIt() {
+        Feed feed = new Feed(storage, "feed", 0);
+        for (int time = 0; time < 10_000; time += 10) {
+            feed.accept(createSegment(time, time + 10, 0), false);
+            feed.applyQuota(1 << 20, time - 500);
+        }
+        assertThat(process.getDisk().listFiles().stream()
+                        .mapToLong(path -> storage.open(path).size())
+                        .sum())
+                .isBetween(1L << 20, 2L << 20);
+        assertThat(feed.hasSpaceForBacklog()).isFalse();
+        assertThat(feed.findGaps(0, 10_000)).containsExactly(new Span(feed.getStableFrontier(), feed.getEvictedEnd()));
+
+        long rowCount = 0;
+        for (long cursor = 0; cursor < 10_000; cursor += 10) {
+            if (feed.hasSpaceForBacklog() && feed.getStableFrontier() < feed.getEvictedEnd()) {
+                feed.accept(createSegment(feed.getStableFrontier(), feed.getStableFrontier() + 100, 0), true);
+            }
+            rowCount += feed.read(cursor, cursor + 10).stream()
+                    .mapToInt(segment -> segment.decodeRows().rowCount())
+                    .sum();
+            feed.trim(cursor + 10);
+        }
+        assertThat(rowCount).isEqualTo(1_000_000);
+        assertThat(feed.getStableFrontier()).isEqualTo(10_000);
+    }
+
+    @Test
+    void smallTentativeSegmentsAreMergedAsTheySpill() {
+        Feed feed = new Feed(storage, "feed", 0);
+        for (int time = 0; time < 12_000; time++) {
+            feed.accept(createSegment(time, time + 1, time < 5000 ? 1 : 2), false);
+        }
+        List<Segment> segments = feed.read(0, 12_000);
+        assertThat(segments).hasSizeLessThan(400);
+        assertThat(segments.stream()
+                        .mapToInt(segment -> segment.decodeRows().rowCount())
+                        .sum())
+                .isEqualTo(1_200_000);
+        assertThat(feed.findAbsenceChange(0, 12_000)).isEqualTo(5000);
+    }
+
+    @Test
+    void skippingKeepsTheFilesThatAnEarlierCheckpointNeeds() {
+        Feed feed = new Feed(storage, "feed", 0);
+        feed.accept(createSegment(0, 10, 0), false);
+        feed.skipTo(50);
+        feed.accept(createSegment(50, 60, 0), false);
+        world.await(feed.sync(), Timestamps.SECOND);
+        feed.trim(0);
+        assertThat(feed.getStableFrontier()).isEqualTo(60);
+        process.powerOff();
+        assertThat(new Feed(process.start().storage(), "feed", 0).getStableFrontier())
+                .isEqualTo(10);
+    }
+
+    @Test
     void syncedSegmentsSurvivePowerLossAndTrimmingFreesFiles() {
         Feed feed = new Feed(storage, "feed", 0);
         for (int time = 0; time < 30_000; time += 100) {
