@@ -69,6 +69,10 @@ public final class Fragment {
     private @Nullable Lane tentativeLane;
     private long lastStableAdvanceNanos;
     private long minLiveFrom = Timestamps.BEGINNING;
+    /** Under {@link Backlog#SKIP}, whether the stable lane only follows the stable frontier, without any state. */
+    private boolean isSkipping;
+
+    private long skippedEnd = Timestamps.BEGINNING;
     private boolean foregroundScheduled;
     private boolean backgroundScheduled;
     private boolean revisionCheckScheduled;
@@ -146,22 +150,32 @@ public final class Fragment {
         }
     }
 
+    /**
+     * Once the stable lane has skipped input, it runs no step beside the tentative lane. That lane takes its place when
+     * the input is committed in time again, so the end of a correction costs neither a warm-up nor a second execution.
+     */
     private void skipBacklog() {
         long stableFrontier = union.getStableFrontier();
-        long overdueFrontier = timeline.getOverdueFrontier();
-        // Once the input is stable and current again, a lane that followed it through the recent history would end
-        // last.
         long frontier = Math.min(stableFrontier, getLiveFrom());
-        if (tentativeLane != null
-                && stableLane.getOutputFrontier() <= getLiveFrom()
-                && stableFrontier >= overdueFrontier) {
-            frontier = Math.max(frontier, Math.min(stableFrontier, tentativeLane.getOutputFrontier()));
+        Lane lane = tentativeLane;
+        isSkipping = lane != null && (isSkipping || stableLane.getOutputFrontier() < Math.min(getLiveFrom(), lane.getOutputFrontier()));
+        if (lane != null && isSkipping) {
+            frontier = Math.max(frontier, Math.min(stableFrontier, lane.getOutputFrontier()));
+            if (stableFrontier >= timeline.getOverdueFrontier() && lane.hasReadAllInput() && !reviser.hasLiveWork()) {
+                replaceStableLane(lane);
+            }
         }
         if (frontier > stableLane.getOutputFrontier()) {
-            stableLane = Lane.createEmpty(program, frontier);
-            onStableAdvance();
-            output.announceSkippedBacklog(frontier);
+            replaceStableLane(Lane.createEmpty(program, frontier));
         }
+        output.announceSkippedBacklog(Math.min(stableFrontier, skippedEnd));
+    }
+
+    private void replaceStableLane(Lane lane) {
+        stableLane = lane;
+        skippedEnd = lane.getOutputFrontier();
+        onStableAdvance();
+        isSkipping &= tentativeLane != null;
     }
 
     /** Returns what must run now to keep the output fresh. */

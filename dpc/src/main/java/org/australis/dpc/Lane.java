@@ -77,6 +77,11 @@ public final class Lane {
         return lacksCurrentInput;
     }
 
+    /** Returns whether no absent input affects the state, which is then the stable state once that input is committed. */
+    boolean hasReadAllInput() {
+        return absentUntil.isEmpty() && cursor >= outputFrom;
+    }
+
     /** Returns the start of the next bucket that the lane emits. */
     public long getOutputFrontier() {
         return Math.max(cursor, outputFrom);

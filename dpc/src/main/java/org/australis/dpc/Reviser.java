@@ -35,7 +35,9 @@ final class Reviser {
         return revision;
     }
 
-    void finishRevision() {
+    boolean hasLiveWork() { return !liveChanges.isEmpty() || (revision != null && revision.isLive()); }
+
+ void finishRevision() {
         revision = null;
     }
 

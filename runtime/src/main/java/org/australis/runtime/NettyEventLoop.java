@@ -32,7 +32,7 @@ final class NettyEventLoop implements Scheduler {
     private static final long NETWORK_PHASE_NANOS = 10 * SLICE_NANOS;
     /** Long enough that the scans of one boundary usually share their frames. */
     private static final long COMPUTATION_PHASE_NANOS = 10 * SLICE_NANOS;
-    /** A saturated loop runs one background slice in this period. */
+    /** A saturated loop runs background tasks once in this period, for a fifth of it. */
     private static final long BACKGROUND_PERIOD_NANOS = 20 * SLICE_NANOS;
 
     /**
@@ -265,7 +265,7 @@ final class NettyEventLoop implements Scheduler {
         if (backgroundTasks.isEmpty() || backgroundPaused) {
             lastBackgroundNanos = pollNanos;
         } else if (isIdle || pollNanos - lastBackgroundNanos >= BACKGROUND_PERIOD_NANOS) {
-            long pauseNanos = backgroundPacer.runStep(this::runBackgroundSlice);
+            long pauseNanos = backgroundPacer.runStep(() -> runBackgroundSlice(isIdle ? SLICE_NANOS : BACKGROUND_PERIOD_NANOS / 5));
             if (pauseNanos > 0) {
                 backgroundPaused = true;
                 schedule(pauseNanos, () -> backgroundPaused = false);
@@ -306,15 +306,13 @@ final class NettyEventLoop implements Scheduler {
         } while (!computations.isEmpty() && clock.monotonicNanos() < endNanos);
     }
 
-    private void runBackgroundSlice() {
-        long endNanos = clock.monotonicNanos() + SLICE_NANOS;
+    private void runBackgroundSlice(long durationNanos) { long endNanos = clock.monotonicNanos() + durationNanos;
         do {
             runTask(backgroundTasks.removeFirst());
             runTasks();
             lastBackgroundNanos = clock.monotonicNanos();
         } while (!backgroundTasks.isEmpty()
-                && computations.isEmpty()
-                && lastBackgroundNanos < Math.min(endNanos, timers.getFirstKey()));
+                && lastBackgroundNanos < endNanos);
         runFlushes();
     }
 

@@ -97,8 +97,10 @@ final class ScanRecomputation implements FeedProvider.Transfer {
 
     /** Starts a step that reads {@code input} up to {@code limit} at most. {@code endListener} runs when it has ended. */
     void startStep(FragmentInput input, long limit, Runnable endListener) {
+        // A stable answer may exceed the request, which saves cutting the shared block for each consumer.
+        long stepLimit = limit == Timestamps.END ? end : limit;
         Supplier<Optional<Bucket>> step = lane.prepareStep(
-                input, Math.min(end, limit), getInput().getUnion().getStableFrontier());
+                input, stepLimit, getInput().getUnion().getStableFrontier());
         Futures.addCallbacks(
                 scheduler.offloadInBackground(() -> step.get().map(encoder)),
                 segment -> {

@@ -66,10 +66,10 @@ public final class Feed {
         if (segment.to() <= log.getEnd()) {
             return List.of();
         }
-        liveFrontier = Math.max(liveFrontier, segment.to());
+        boolean isNewest = segment.from() >= liveFrontier;
+ liveFrontier = Math.max(liveFrontier, segment.to());
         Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
-        if (overlay.isEmpty() && incoming.isStable() && incoming.from() == log.getEnd() && !isStablePrefixFull()) {
-            log.append(incoming);
+        if (isNewest || overlay.isEmpty()) { store(incoming);
             return List.of(new Span(incoming.from(), incoming.to()));
         }
         SpanSet replaced = new SpanSet();
@@ -228,8 +228,7 @@ public final class Feed {
         if (!segment.isStable() || segment.from() > log.getEnd() || isStablePrefixFull()) {
             overlay.put(segment);
         } else {
-            appendStable(segment);
-            extendStablePrefix();
+            appendStable(segment); extendStablePrefix();
         }
     }
 
@@ -237,12 +236,11 @@ public final class Feed {
         for (Segment next = overlay.findStartingAt(log.getEnd());
                 next != null && next.isStable() && !isStablePrefixFull();
                 next = overlay.findStartingAt(log.getEnd())) {
-            appendStable(next);
+            appendStable(next.loadIntoMemory());
         }
     }
 
     private void appendStable(Segment segment) {
-        log.append(segment.loadIntoMemory());
-        overlay.removeBefore(log.getEnd());
+        log.append(segment); if (!overlay.isEmpty()) { overlay.removeBefore(log.getEnd()); }
     }
 }

@@ -46,7 +46,7 @@ public sealed interface FeedMessage {
                 writer.writeByte(1);
                 writer.writeLong(message.stableFrontier());
                 writer.writeLong(message.liveFrontier());
-                MissingInputs.write(writer, message.stalledOn());
+                MissingInputCodec.write(writer, message.stalledOn());
                 writer.writeBoolean(message.skippedSegments());
             }
             case FetchDone _ -> writer.writeByte(2);
@@ -66,7 +66,7 @@ public sealed interface FeedMessage {
         return switch (type) {
             case 0 -> new Data(Segment.read(reader), reader.readLong(), reader.readBoolean());
             case 1 ->
-                new Progress(reader.readLong(), reader.readLong(), MissingInputs.read(reader), reader.readBoolean());
+                new Progress(reader.readLong(), reader.readLong(), MissingInputCodec.read(reader), reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong());
             case 4 -> new Failed(reader.readString());

@@ -10,7 +10,7 @@ import org.australis.core.wire.WireWriter;
 
 /** Operations on lists of {@link MissingInput}. */
 public final class MissingInputs {
-    private static final MissingInput.Cause[] CAUSES = MissingInput.Cause.values();
+    
     /** A missing fragment hides an unknown number of sites, so it outweighs any likely number of them. */
     private static final int FRAGMENT_WEIGHT = 1 << 16;
 
@@ -48,39 +48,14 @@ public final class MissingInputs {
     }
 
     /** Returns whether some input is absent according to {@code entries} but not according to {@code others}. */
-    static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) {
-        return entries.stream()
+    static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) { return !entries.equals(others) && entries.stream()
                 .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
                 .anyMatch(entry -> others.stream()
                         .noneMatch(other -> BY_SUBJECT.compare(entry, other) == 0
                                 && other.sites().containsAll(entry.sites())));
     }
 
-    static void write(WireWriter writer, List<MissingInput> entries) {
-        writer.writeList(entries, (target, entry) -> {
-            target.writeEnum(entry.cause());
-            target.writeString(entry.table());
-            target.writeString(entry.region());
-            target.writeList(entry.sites(), WireWriter::writeString);
-            target.writeString(entry.fragment());
-            target.writeLong(entry.since());
-        });
-    }
-
-    static List<MissingInput> read(WireReader reader) {
-        return List.copyOf(reader.readList(source -> new MissingInput(
-                source.readEnum(CAUSES),
-                readName(source),
-                readName(source),
-                source.readList(MissingInputs::readName),
-                source.readString(),
-                source.readLong())));
-    }
-
-    /** The same few names recur in every tentative segment of an outage. */
-    private static String readName(WireReader reader) {
-        return reader.readString().intern();
-    }
+    
 
     private static MissingInput combine(MissingInput first, MissingInput second) {
         if (first.sites().equals(second.sites())) {

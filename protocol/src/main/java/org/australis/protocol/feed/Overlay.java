@@ -26,7 +26,7 @@ final class Overlay {
     private static final long MAX_MEMORY_BYTES = 64 << 10;
     private static final long MAX_MERGED_BYTES = 48 << 10;
     /** A file holds this much or a quarter of all, so few are open and little is left when their rows are removed. */
-    private static final long MIN_FILE_BYTES = 256 << 10;
+    private static final long MIN_FILE_BYTES = 512 << 10;
 
     /** A spill file. It is needed until the stable frontier reaches {@code end}. */
     private record SpillFile(String path, RecordFile file, long end) {}

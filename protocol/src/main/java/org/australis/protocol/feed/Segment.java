@@ -34,7 +34,7 @@ public final class Segment {
 
     public static Segment read(WireReader reader) {
         Segment segment =
-                new Segment(reader.readLong(), reader.readLong(), MissingInputs.read(reader), Payload.read(reader));
+                new Segment(reader.readLong(), reader.readLong(), MissingInputCodec.read(reader), Payload.read(reader));
         if (!segment.isValid()) {
             throw reader.createError("the span of " + segment + " is empty or does not contain its rows");
         }
@@ -44,7 +44,7 @@ public final class Segment {
     public void write(WireWriter writer) {
         writer.writeLong(from);
         writer.writeLong(to);
-        MissingInputs.write(writer, missing);
+        MissingInputCodec.write(writer, missing);
         (payload.isWithin(from, to) ? payload : Payload.encode(decodeRows())).write(writer);
     }
 

@@ -1,33 +1,40 @@
 package org.australis.cluster.ingest.store;
 
+import org.australis.core.io.Clock;
 import java.util.LinkedHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 
-/** The most recently used batches, up to a total size. */
+/** The most recently used batches, up to a total size. Idle ones expire, so that few survive a young collection. */
 final class BatchCache<K> {
     private static final long ENTRY_OVERHEAD_BYTES = 1024;
 
-    private final LinkedHashMap<K, Batch> batches = new LinkedHashMap<>(16, 0.75f, true);
+    private record Entry(Batch batch, long lastUseNanos) {}
+
+    private final LinkedHashMap<K, Entry> batches = new LinkedHashMap<>(16, 0.75f, true);
+    private final Clock clock;
     private final long maxBytes;
-    private final int maxCount;
+    private final long idleTimeoutNanos;
     private long byteCount;
 
-    BatchCache(long maxBytes, int maxCount) {
+    BatchCache(Clock clock, long maxBytes, long idleTimeoutNanos) {
+        this.clock = clock;
         this.maxBytes = maxBytes;
-        this.maxCount = maxCount;
+        this.idleTimeoutNanos = idleTimeoutNanos;
     }
 
     Batch getOrLoad(K key, Supplier<Batch> loader) {
-        Batch batch = batches.get(key);
-        if (batch == null) {
-            batch = loader.get();
-            batches.put(key, batch);
+        long now = clock.monotonicNanos();
+        Entry cached = batches.get(key);
+        Batch batch = cached == null ? loader.get() : cached.batch();
+        batches.put(key, new Entry(batch, now));
+        if (cached == null) {
             byteCount += computeWeight(batch);
             // The newest batch stays whatever its size, since the next call probably needs it too.
-            while (batches.size() > maxCount || (byteCount > maxBytes && batches.size() > 1)) {
-                byteCount -= computeWeight(batches.pollFirstEntry().getValue());
+            while (batches.size() > 1
+                    && (byteCount > maxBytes || now - batches.firstEntry().getValue().lastUseNanos() > idleTimeoutNanos)) {
+                byteCount -= computeWeight(batches.pollFirstEntry().getValue().batch());
             }
         }
         return batch;
@@ -36,7 +43,7 @@ final class BatchCache<K> {
     void removeIf(Predicate<K> condition) {
         batches.entrySet().removeIf(entry -> {
             boolean matches = condition.test(entry.getKey());
-            byteCount -= matches ? computeWeight(entry.getValue()) : 0;
+            byteCount -= matches ? computeWeight(entry.getValue().batch()) : 0;
             return matches;
         });
     }

@@ -32,7 +32,8 @@ public final class MemberView implements PartitionView {
     private static final long SOURCE_TIMEOUT_NANOS = 500 * Timestamps.MILLISECOND;
 
     private static final long RESULT_CACHE_BYTES = 8 << 20;
-    private static final int RESULT_CACHE_COUNT = 16;
+    private static final long RESULT_IDLE_TIMEOUT_NANOS = 300 * Timestamps.MILLISECOND;
+ private static final int STEP_CACHE_COUNT = 64;
 
     private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}
 
@@ -42,7 +43,7 @@ public final class MemberView implements PartitionView {
     private final Clock clock;
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
-    private final BatchCache<Span> readResults = new BatchCache<>(RESULT_CACHE_BYTES, RESULT_CACHE_COUNT);
+    private final BatchCache<Span> readResults ;
     private final LinkedHashMap<Step, Long> stepEnds = new LinkedHashMap<>();
     /** One per logged stream. The committed streams are a prefix. */
     private final List<MemberStream> streams = new ArrayList<>();
@@ -52,7 +53,7 @@ public final class MemberView implements PartitionView {
 
     MemberView(PartitionStore store, Clock clock) {
         this.store = store;
-        this.clock = clock;
+        this.clock = clock; readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
 
     @Override
@@ -84,7 +85,7 @@ public final class MemberView implements PartitionView {
         if (end == null) {
             end = store.findStepEnd(from, limit, maxRowCount);
             stepEnds.put(step, end);
-            if (stepEnds.size() > RESULT_CACHE_COUNT) {
+            if (stepEnds.size() > STEP_CACHE_COUNT) {
                 stepEnds.pollFirstEntry();
             }
         }

@@ -25,7 +25,7 @@ final class OfferLog {
 
     OfferLog(Environment environment, String path, long maxChunkBytes) {
         environment.storage().delete(path);
-        rows = new RowLog(new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING));
+        rows = new RowLog(environment.clock(), new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING));
     }
 
     boolean isEmpty() {

@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.store;
 
+import org.australis.cluster.ingest.PartitionView;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ public final class PartitionStore {
         committed = checkpoint == null ? new PartitionState() : PartitionState.decode(checkpoint);
         checkpointIndex = committed.getLastIndex();
         log = new EntryLog(environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd());
-        rows = new RowLog(log);
+        rows = new RowLog(environment.clock(), log);
         offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
         logged = replayUncommittedEntries();
         view = new MemberView(this, environment.clock());
@@ -104,7 +105,8 @@ public final class PartitionStore {
      * @param decodedRows the entry's rows if the caller has decoded them
      */
     public void append(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
-        rows.append(encoded, decodedRows);
+        // Backlog must not evict live rows from the cache.
+ rows.append(encoded, originNanos == PartitionView.NO_ORIGIN ? null : decodedRows);
         logged.apply(encoded.entry());
         if (encoded.entry() instanceof LogEntry.StreamCreation) {
             columns = null;

@@ -1,0 +1,68 @@
+package org.australis.protocol.feed;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The wire form of a list of {@link MissingInput}. Every tentative segment of an outage repeats one of a few lists, so
+ * recent ones are cached. Segments then share them, and compare them by identity.
+ */
+final class MissingInputCodec {
+    private static final MissingInput.Cause[] CAUSES = MissingInput.Cause.values();
+    private static final int CACHE_SIZE = 512;
+
+    private record Encoding(List<MissingInput> entries, ByteBuffer bytes) {}
+
+    /** Direct-mapped by the hash of the bytes. Its elements are immutable, so threads share it without a lock. */
+    private static final @Nullable Encoding[] CACHE = new Encoding[CACHE_SIZE];
+
+    private MissingInputCodec() {}
+
+    static void write(WireWriter writer, List<MissingInput> entries) {
+        if (entries.isEmpty()) {
+            writer.writeVarLong(0);
+            return;
+        }
+        WireWriter list = new WireWriter();
+        list.writeList(entries, (target, entry) -> {
+            target.writeEnum(entry.cause());
+            target.writeString(entry.table());
+            target.writeString(entry.region());
+            target.writeList(entry.sites(), WireWriter::writeString);
+            target.writeString(entry.fragment());
+            target.writeLong(entry.since());
+        });
+        writer.writeVarLong(list.size());
+        writer.writeRaw(list.array(), 0, list.size());
+    }
+
+    static List<MissingInput> read(WireReader reader) {
+        int length = reader.readVarInt();
+        if (length == 0) {
+            return List.of();
+        }
+        byte[] bytes = reader.readRaw(length);
+        int slot = Math.floorMod(Arrays.hashCode(bytes), CACHE_SIZE);
+        Encoding encoding = CACHE[slot];
+        if (encoding == null || !encoding.bytes().equals(ByteBuffer.wrap(bytes))) {
+            encoding = new Encoding(
+                    List.copyOf(new WireReader(bytes).readList(MissingInputCodec::readEntry)), ByteBuffer.wrap(bytes));
+            CACHE[slot] = encoding;
+        }
+        return encoding.entries();
+    }
+
+    private static MissingInput readEntry(WireReader reader) {
+        return new MissingInput(
+                reader.readEnum(CAUSES),
+                reader.readString(),
+                reader.readString(),
+                List.copyOf(reader.readList(WireReader::readString)),
+                reader.readString(),
+                reader.readLong());
+    }
+}
