@@ -158,7 +158,8 @@ public final class Fragment {
         long stableFrontier = union.getStableFrontier();
         long frontier = Math.min(stableFrontier, getLiveFrom());
         Lane lane = tentativeLane;
-        isSkipping = lane != null && (isSkipping || stableLane.getOutputFrontier() < Math.min(getLiveFrom(), lane.getOutputFrontier()));
+        isSkipping = lane != null
+                && (isSkipping || stableLane.getOutputFrontier() < Math.min(getLiveFrom(), lane.getOutputFrontier()));
         if (lane != null && isSkipping) {
             frontier = Math.max(frontier, Math.min(stableFrontier, lane.getOutputFrontier()));
             if (stableFrontier >= timeline.getOverdueFrontier() && lane.hasReadAllInput() && !reviser.hasLiveWork()) {

@@ -35,9 +35,11 @@ final class Reviser {
         return revision;
     }
 
-    boolean hasLiveWork() { return !liveChanges.isEmpty() || (revision != null && revision.isLive()); }
+    boolean hasLiveWork() {
+        return !liveChanges.isEmpty() || (revision != null && revision.isLive());
+    }
 
- void finishRevision() {
+    void finishRevision() {
         revision = null;
     }
 

@@ -265,7 +265,8 @@ final class NettyEventLoop implements Scheduler {
         if (backgroundTasks.isEmpty() || backgroundPaused) {
             lastBackgroundNanos = pollNanos;
         } else if (isIdle || pollNanos - lastBackgroundNanos >= BACKGROUND_PERIOD_NANOS) {
-            long pauseNanos = backgroundPacer.runStep(() -> runBackgroundSlice(isIdle ? SLICE_NANOS : BACKGROUND_PERIOD_NANOS / 5));
+            long pauseNanos = backgroundPacer.runStep(
+                    () -> runBackgroundSlice(isIdle ? SLICE_NANOS : BACKGROUND_PERIOD_NANOS / 5));
             if (pauseNanos > 0) {
                 backgroundPaused = true;
                 schedule(pauseNanos, () -> backgroundPaused = false);
@@ -306,13 +307,13 @@ final class NettyEventLoop implements Scheduler {
         } while (!computations.isEmpty() && clock.monotonicNanos() < endNanos);
     }
 
-    private void runBackgroundSlice(long durationNanos) { long endNanos = clock.monotonicNanos() + durationNanos;
+    private void runBackgroundSlice(long durationNanos) {
+        long endNanos = clock.monotonicNanos() + durationNanos;
         do {
             runTask(backgroundTasks.removeFirst());
             runTasks();
             lastBackgroundNanos = clock.monotonicNanos();
-        } while (!backgroundTasks.isEmpty()
-                && lastBackgroundNanos < endNanos);
+        } while (!backgroundTasks.isEmpty() && lastBackgroundNanos < endNanos);
         runFlushes();
     }
 

@@ -99,8 +99,8 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     void startStep(FragmentInput input, long limit, Runnable endListener) {
         // A stable answer may exceed the request, which saves cutting the shared block for each consumer.
         long stepLimit = limit == Timestamps.END ? end : limit;
-        Supplier<Optional<Bucket>> step = lane.prepareStep(
-                input, stepLimit, getInput().getUnion().getStableFrontier());
+        Supplier<Optional<Bucket>> step =
+                lane.prepareStep(input, stepLimit, getInput().getUnion().getStableFrontier());
         Futures.addCallbacks(
                 scheduler.offloadInBackground(() -> step.get().map(encoder)),
                 segment -> {

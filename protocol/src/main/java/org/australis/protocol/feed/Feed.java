@@ -67,9 +67,10 @@ public final class Feed {
             return List.of();
         }
         boolean isNewest = segment.from() >= liveFrontier;
- liveFrontier = Math.max(liveFrontier, segment.to());
+        liveFrontier = Math.max(liveFrontier, segment.to());
         Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
-        if (isNewest || overlay.isEmpty()) { store(incoming);
+        if (isNewest || overlay.isEmpty()) {
+            store(incoming);
             return List.of(new Span(incoming.from(), incoming.to()));
         }
         SpanSet replaced = new SpanSet();
@@ -228,7 +229,8 @@ public final class Feed {
         if (!segment.isStable() || segment.from() > log.getEnd() || isStablePrefixFull()) {
             overlay.put(segment);
         } else {
-            appendStable(segment); extendStablePrefix();
+            appendStable(segment);
+            extendStablePrefix();
         }
     }
 
@@ -241,6 +243,9 @@ public final class Feed {
     }
 
     private void appendStable(Segment segment) {
-        log.append(segment); if (!overlay.isEmpty()) { overlay.removeBefore(log.getEnd()); }
+        log.append(segment);
+        if (!overlay.isEmpty()) {
+            overlay.removeBefore(log.getEnd());
+        }
     }
 }

@@ -66,7 +66,8 @@ public sealed interface FeedMessage {
         return switch (type) {
             case 0 -> new Data(Segment.read(reader), reader.readLong(), reader.readBoolean());
             case 1 ->
-                new Progress(reader.readLong(), reader.readLong(), MissingInputCodec.read(reader), reader.readBoolean());
+                new Progress(
+                        reader.readLong(), reader.readLong(), MissingInputCodec.read(reader), reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong());
             case 4 -> new Failed(reader.readString());

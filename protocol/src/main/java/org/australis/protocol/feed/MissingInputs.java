@@ -5,12 +5,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.australis.core.wire.WireReader;
-import org.australis.core.wire.WireWriter;
 
 /** Operations on lists of {@link MissingInput}. */
 public final class MissingInputs {
-    
+
     /** A missing fragment hides an unknown number of sites, so it outweighs any likely number of them. */
     private static final int FRAGMENT_WEIGHT = 1 << 16;
 
@@ -48,14 +46,14 @@ public final class MissingInputs {
     }
 
     /** Returns whether some input is absent according to {@code entries} but not according to {@code others}. */
-    static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) { return !entries.equals(others) && entries.stream()
-                .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
-                .anyMatch(entry -> others.stream()
-                        .noneMatch(other -> BY_SUBJECT.compare(entry, other) == 0
-                                && other.sites().containsAll(entry.sites())));
+    static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) {
+        return !entries.equals(others)
+                && entries.stream()
+                        .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
+                        .anyMatch(entry -> others.stream()
+                                .noneMatch(other -> BY_SUBJECT.compare(entry, other) == 0
+                                        && other.sites().containsAll(entry.sites())));
     }
-
-    
 
     private static MissingInput combine(MissingInput first, MissingInput second) {
         if (first.sites().equals(second.sites())) {

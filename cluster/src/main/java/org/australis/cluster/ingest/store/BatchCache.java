@@ -1,10 +1,10 @@
 package org.australis.cluster.ingest.store;
 
-import org.australis.core.io.Clock;
 import java.util.LinkedHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Clock;
 
 /** The most recently used batches, up to a total size. Idle ones expire, so that few survive a young collection. */
 final class BatchCache<K> {
@@ -33,7 +33,8 @@ final class BatchCache<K> {
             byteCount += computeWeight(batch);
             // The newest batch stays whatever its size, since the next call probably needs it too.
             while (batches.size() > 1
-                    && (byteCount > maxBytes || now - batches.firstEntry().getValue().lastUseNanos() > idleTimeoutNanos)) {
+                    && (byteCount > maxBytes
+                            || now - batches.firstEntry().getValue().lastUseNanos() > idleTimeoutNanos)) {
                 byteCount -= computeWeight(batches.pollFirstEntry().getValue().batch());
             }
         }

@@ -33,7 +33,7 @@ public final class MemberView implements PartitionView {
 
     private static final long RESULT_CACHE_BYTES = 8 << 20;
     private static final long RESULT_IDLE_TIMEOUT_NANOS = 300 * Timestamps.MILLISECOND;
- private static final int STEP_CACHE_COUNT = 64;
+    private static final int STEP_CACHE_COUNT = 64;
 
     private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}
 
@@ -43,7 +43,7 @@ public final class MemberView implements PartitionView {
     private final Clock clock;
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
-    private final BatchCache<Span> readResults ;
+    private final BatchCache<Span> readResults;
     private final LinkedHashMap<Step, Long> stepEnds = new LinkedHashMap<>();
     /** One per logged stream. The committed streams are a prefix. */
     private final List<MemberStream> streams = new ArrayList<>();
@@ -53,7 +53,8 @@ public final class MemberView implements PartitionView {
 
     MemberView(PartitionStore store, Clock clock) {
         this.store = store;
-        this.clock = clock; readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
+        this.clock = clock;
+        readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package org.australis.cluster.ingest.store;
 
-import org.australis.cluster.ingest.PartitionView;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.ChunkDirectory;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
@@ -106,7 +106,7 @@ public final class PartitionStore {
      */
     public void append(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
         // Backlog must not evict live rows from the cache.
- rows.append(encoded, originNanos == PartitionView.NO_ORIGIN ? null : decodedRows);
+        rows.append(encoded, originNanos == PartitionView.NO_ORIGIN ? null : decodedRows);
         logged.apply(encoded.entry());
         if (encoded.entry() instanceof LogEntry.StreamCreation) {
             columns = null;

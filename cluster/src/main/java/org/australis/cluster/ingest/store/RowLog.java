@@ -1,7 +1,5 @@
 package org.australis.cluster.ingest.store;
 
-import org.australis.core.io.Clock;
-import org.australis.core.time.Timestamps;
 import java.util.function.Supplier;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
@@ -9,17 +7,20 @@ import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.state.StreamSpan;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows of an {@link EntryLog} through a cache of decoded batches. */
 final class RowLog {
     private static final long CACHE_BYTES = 8 << 20;
- private static final long IDLE_TIMEOUT_NANOS = 700 * Timestamps.MILLISECOND;
+    private static final long IDLE_TIMEOUT_NANOS = 700 * Timestamps.MILLISECOND;
 
     private final EntryLog log;
-    private final BatchCache<Long> batchesByIndex ;
+    private final BatchCache<Long> batchesByIndex;
 
-    RowLog(Clock clock, EntryLog log) { batchesByIndex = new BatchCache<>(clock, CACHE_BYTES, IDLE_TIMEOUT_NANOS);
+    RowLog(Clock clock, EntryLog log) {
+        batchesByIndex = new BatchCache<>(clock, CACHE_BYTES, IDLE_TIMEOUT_NANOS);
         this.log = log;
     }
 
