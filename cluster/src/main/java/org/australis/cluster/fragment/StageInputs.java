@@ -138,6 +138,14 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                 .sum();
     }
 
+    /** Returns the time before which the quota may have evicted input. */
+    long getEvictedEnd() {
+        return channels.stream()
+                .filter(channel -> channel.getFeed().getEvictedEnd() > channel.getStableFrontier())
+                .mapToLong(channel -> channel.getFeed().getEvictedEnd())
+                .reduce(Timestamps.BEGINNING, Math::max);
+    }
+
     void setFetchPostponed(boolean isPostponed) {
         channels.forEach(channel -> channel.getReceiver().setFetchPostponed(isPostponed));
     }

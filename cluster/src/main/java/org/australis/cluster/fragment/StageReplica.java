@@ -239,13 +239,17 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         if (bucket.missing().isEmpty()) {
             digest.addBucket(bucket);
         }
+        boolean supersedes =
+                isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from());
         List<Segment> segments = bucket.toSegments(query.getStep(step).outputKeys(), broadcasters.size());
         for (int index = 0; index < segments.size(); index++) {
             Feed output = store.getOutputs().get(index);
             Segment segment = segments.get(index);
-            if (segment.to() > output.getStableFrontier()
-                    && (!output.accept(segment, true).isEmpty() || segment.isStable())) {
-                broadcasters.get(index).publish(segment, originNanos, isRevision);
+            for (Segment part : supersedes ? output.labelAsImprovement(segment) : List.of(segment)) {
+                if (part.to() > output.getStableFrontier()
+                        && (!output.accept(part, true).isEmpty() || part.isStable())) {
+                    broadcasters.get(index).publish(part, originNanos, isRevision);
+                }
             }
         }
         if (bucket.missing().isEmpty() && inputs != null) {

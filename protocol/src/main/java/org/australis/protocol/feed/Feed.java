@@ -98,6 +98,22 @@ public final class Feed {
         return changed.toList();
     }
 
+    /**
+     * Returns a revision that was computed from at least the input of the stored version, followed by those of its parts
+     * that weigh more, with the stored label. A revision can list both a fragment and the sites that its absence had hidden.
+     */
+    public List<Segment> labelAsImprovement(Segment revision) {
+        int weight = MissingInputs.weighAbsentInput(revision.missing());
+        List<Segment> parts = new ArrayList<>(List.of(revision));
+        for (Segment old : overlay.findOverlapping(revision.from(), revision.to())) {
+            int oldWeight = MissingInputs.weighAbsentInput(old.missing());
+            if (oldWeight > 0 && oldWeight < weight) {
+                parts.add(revision.slice(old.from(), old.to()).withMissing(old.missing()));
+            }
+        }
+        return parts;
+    }
+
     /** Returns the parts of a segment's span in which the feed lacks input that the segment has. */
     public List<Span> findSpansLackingInputOf(Segment segment) {
         List<Span> spans = new ArrayList<>();

@@ -97,6 +97,10 @@ public final class Segment {
         return extendable ? new Segment(from, next.to, missing, payload) : null;
     }
 
+    Segment withMissing(List<MissingInput> newMissing) {
+        return new Segment(from, to, newMissing, payload);
+    }
+
     /** Returns an equal segment that shares the list of missing input with {@code other}, if the lists are equal. */
     Segment shareMissing(Segment other) {
         return missing.equals(other.missing) ? new Segment(from, to, other.missing, payload) : this;
