@@ -72,6 +72,12 @@ public final class Lane {
         return interrupted;
     }
 
+    /** Frees the memory of a lane that has failed. It then counts as interrupted. */
+    public void discardState() {
+        pipeline = null;
+        interrupted = true;
+    }
+
     /** Returns whether input was absent from the last step. */
     boolean lacksCurrentInput() {
         return lacksCurrentInput;

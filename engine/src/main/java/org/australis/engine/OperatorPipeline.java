@@ -85,6 +85,7 @@ final class OperatorPipeline implements Pipeline {
     private void checkMemoryQuota() {
         long stateBytes = estimateStateBytes();
         if (stateBytes + pendingOutputBytes > graph.memoryQuotaBytes()) {
+            pendingOutput.clear();
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
                     "the query holds " + stateBytes + " bytes of state and " + pendingOutputBytes
@@ -122,8 +123,18 @@ final class OperatorPipeline implements Pipeline {
                     "pipeline checkpoint has " + operatorCount + " operators; the plan has " + operators.length);
         }
         lastBoundary = reader.readLong();
-        for (Operator operator : operators) {
-            operator.readState(reader);
+        try {
+            for (Operator operator : operators) {
+                operator.readState(reader);
+            }
+        } catch (RuntimeException exception) {
+            // Batches describe their own columns, so one that does not fit the plan fails only where an operator uses
+            // it.
+            throw new AustralisException(
+                    AustralisException.Code.CORRUPT,
+                    "the operator state before byte " + reader.position() + " of a pipeline checkpoint is malformed: "
+                            + exception,
+                    exception);
         }
     }
 

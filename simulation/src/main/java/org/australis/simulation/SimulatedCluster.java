@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.australis.client.admin.AdminClient;
 import org.australis.cluster.ClusterNode;
 import org.australis.cluster.catalog.CatalogSnapshot;
@@ -32,6 +33,7 @@ public final class SimulatedCluster {
     private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
     private final AdminClient admin;
     private ClusterConfig config;
+    private Predicate<Throwable> expectedFailures = _ -> false;
 
     /** Starts the nodes and runs the world until all of them are ready. The admin client is in the first region. */
     public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
@@ -75,6 +77,11 @@ public final class SimulatedCluster {
             nodes.put(name, clusterNode);
             clusterNode.start();
         });
+    }
+
+    /** Selects the exceptions of the nodes' handlers that do not fail the run. */
+    public void setExpectedFailures(Predicate<Throwable> filter) {
+        expectedFailures = filter;
     }
 
     public AdminClient getAdmin() {
@@ -128,8 +135,9 @@ public final class SimulatedCluster {
 
     /** A handler may let the error of a full disk reset its session. */
     private void reportFailure(String nodeName, Throwable failure) {
-        if (!(failure instanceof UncheckedIOException
-                && world.getProcess(nodeName).getDisk().isLimited())) {
+        if (!expectedFailures.test(failure)
+                && !(failure instanceof UncheckedIOException
+                        && world.getProcess(nodeName).getDisk().isLimited())) {
             world.fail(failure);
         }
     }

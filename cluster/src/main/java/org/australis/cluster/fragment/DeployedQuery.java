@@ -13,6 +13,7 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.config.ClusterConfig;
@@ -23,11 +24,11 @@ import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.MissingInput;
 
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 final class DeployedQuery {
-    private static final long MEMORY_QUOTA_BYTES = 60L << 20;
     private static final long MIN_FAILOVER_DEADLINE_NANOS = 1200 * Timestamps.MILLISECOND;
     private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
 
@@ -79,6 +80,19 @@ final class DeployedQuery {
             }
         }
         return -1;
+    }
+
+    /** Returns the scan or stage that produces a feed, or throws INVALID if the plan has no such feed. */
+    QueryPlan.StageInput getProducer(FeedId feed) {
+        QueryPlan.StageInput step = switch (feed) {
+            case FeedId.Stage producer -> new QueryPlan.StageInput(false, producer.stage());
+            case FeedId.Scan producer -> new QueryPlan.StageInput(true, producer.scan());
+        };
+        int stepCount = step.scan() ? entry.scans().size() : entry.stages().size();
+        if (step.index() >= stepCount || feed.consumerPartition() >= countOutputs(step)) {
+            throw AustralisException.invalid("query " + entry.name() + " has no feed " + feed);
+        }
+        return step;
     }
 
     int countOutputs(QueryPlan.StageInput step) {
@@ -159,7 +173,8 @@ final class DeployedQuery {
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         return PipelineCompiler.compile(
-                getStep(step).root(), new PipelineOptions(entry.start(), loadReferenceTables(), MEMORY_QUOTA_BYTES));
+                getStep(step).root(),
+                new PipelineOptions(entry.start(), loadReferenceTables(), MemoryGuard.FRAGMENT_QUOTA_BYTES));
     }
 
     private Map<String, Batch> loadReferenceTables() {

@@ -18,6 +18,10 @@ final class FragmentFailures {
                 && !isCorruption(error);
     }
 
+    static boolean isOverQuota(RuntimeException error) {
+        return hasCode(error, AustralisException.Code.LIMIT_EXCEEDED);
+    }
+
     static boolean isCorruption(RuntimeException error) {
         return hasCode(error, AustralisException.Code.CORRUPT);
     }

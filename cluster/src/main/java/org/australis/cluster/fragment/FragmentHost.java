@@ -62,6 +62,7 @@ public final class FragmentHost {
         scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
         scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, new RedoExchange(endpoint, replicas)::sendReports);
         scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+        scheduler.scheduleRepeatedly(MemoryGuard.PERIOD_NANOS, () -> MemoryGuard.enforceNodeQuota(replicas.values()));
         scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
             ingestFloors.shareReports();
             ingestFloors.updateFloors(queries);
@@ -84,10 +85,15 @@ public final class FragmentHost {
     @Nullable
     FeedProvider findProvider(FeedId feed, long consumerFrontier) {
         DeployedQuery query = queries.get(feed.queryId());
+        if (query == null) {
+            return null;
+        }
+        QueryPlan.StageInput producer = query.getProducer(feed);
         return switch (feed) {
-            case FeedId.Stage stage -> findReplica(new FragmentId(stage.queryId(), stage.stage(), stage.partition()));
+            case FeedId.Stage stage ->
+                findReplica(new FragmentId(stage.queryId(), producer.index(), stage.partition()));
             case FeedId.Scan scan ->
-                query == null || query.getEntry().dropped() ? null : scans.findOrStart(query, scan, consumerFrontier);
+                query.getEntry().dropped() ? null : scans.findOrStart(query, scan, consumerFrontier);
         };
     }
 
@@ -102,11 +108,7 @@ public final class FragmentHost {
     void recordConsumerCheckpoint(FeedId feed, String consumerNode, long time) {
         DeployedQuery query = queries.get(feed.queryId());
         if (query != null) {
-            int stage = query.findConsumerStage(
-                    switch (feed) {
-                        case FeedId.Stage producer -> new QueryPlan.StageInput(false, producer.stage());
-                        case FeedId.Scan producer -> new QueryPlan.StageInput(true, producer.scan());
-                    });
+            int stage = query.findConsumerStage(query.getProducer(feed));
             FragmentId consumer = new FragmentId(feed.queryId(), stage, feed.consumerPartition());
             consumerCheckpoints.record(
                     new ConsumerCheckpoints.Report(new ConsumerCheckpoints.Replica(consumer, consumerNode), time));

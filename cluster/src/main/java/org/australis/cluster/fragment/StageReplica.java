@@ -200,6 +200,10 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         return backlog;
     }
 
+    long estimateStateBytes() {
+        return closed ? 0 : stableLane.getPipeline().estimateStateBytes();
+    }
+
     OutputDigest getDigest() {
         return digest;
     }
@@ -264,6 +268,9 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         }
         if (FragmentFailures.isPermanent(error)) {
             stop(FragmentFailures.report(getName(), error));
+            if (FragmentFailures.isOverQuota(error)) {
+                stableLane.discardState();
+            }
             return;
         }
         LOG.warn("Restarting {} from its checkpoint: {}", getName(), error.getMessage());

@@ -18,6 +18,9 @@ public final class BatchCodec {
     /** Constant columns take no bytes per row, so the encoded length alone does not bound the decoded size. */
     private static final long MAX_VALUE_COUNT = 1L << 23;
 
+    /** A batch with more values is checked for completeness before any column is allocated. */
+    private static final long MAX_UNCHECKED_VALUE_COUNT = 1 << 16;
+
     private static final PhysicalType[] TYPES = PhysicalType.values();
 
     private BatchCodec() {}
@@ -62,6 +65,9 @@ public final class BatchCodec {
             return Batch.EMPTY;
         }
         Column[] columns = new Column[reader.readCount((int) Math.min(MAX_COLUMN_COUNT, MAX_VALUE_COUNT / rowCount))];
+        if (rowCount * (columns.length + 1L) > MAX_UNCHECKED_VALUE_COUNT) {
+            skipColumns(reader.duplicate(), rowCount, columns.length);
+        }
         for (int index = 0; index < columns.length; index++) {
             columns[index] = readColumn(reader, rowCount);
         }
@@ -72,7 +78,33 @@ public final class BatchCodec {
         if (columns[timeColumn] instanceof Column.Longs times) {
             return new Batch(rowCount, times.values(), columns);
         }
-        throw reader.createError("time column " + timeColumn + " does not hold 64-bit integers");
+        throw createTimeColumnError(reader, timeColumn);
+    }
+
+    private static void skipColumns(WireReader reader, int rowCount, int columnCount) {
+        PhysicalType[] types = new PhysicalType[columnCount];
+        for (int index = 0; index < columnCount; index++) {
+            types[index] = reader.readEnum(TYPES);
+            if (reader.readBoolean()) {
+                reader.readView(reader.readVarLong());
+            }
+            switch (types[index]) {
+                case INT -> PackedIntegers.skipValues(reader, rowCount, Integer.BYTES);
+                case LONG -> PackedIntegers.skipValues(reader, rowCount, Long.BYTES);
+                case DOUBLE -> reader.readView((long) rowCount * Double.BYTES);
+                case BYTES -> reader.readView(PackedIntegers.sumInts(reader, rowCount));
+            }
+        }
+        int timeColumn = reader.readCount(columnCount) - 1;
+        if (timeColumn < 0) {
+            PackedIntegers.skipValues(reader, rowCount, Long.BYTES);
+        } else if (types[timeColumn] != PhysicalType.LONG) {
+            throw createTimeColumnError(reader, timeColumn);
+        }
+    }
+
+    private static AustralisException createTimeColumnError(WireReader reader, int timeColumn) {
+        return reader.createError("time column " + timeColumn + " does not hold 64-bit integers");
     }
 
     private static void writeColumn(WireWriter writer, Column column, int rowCount) {

@@ -85,6 +85,23 @@ final class PackedIntegers {
         return values;
     }
 
+    static void skipValues(WireReader reader, int count, int maxWidth) {
+        reader.readLong();
+        reader.readView((long) count * readWidth(reader, maxWidth));
+    }
+
+    /** Consumes what {@link #readInts} would, and returns the sum of the values without allocating them. */
+    static long sumInts(WireReader reader, int count) {
+        int base = (int) reader.readLong();
+        int width = readWidth(reader, Integer.BYTES);
+        ByteBuffer view = reader.readView((long) count * width);
+        long sum = (long) base * count;
+        for (int index = 0; width > 0 && index < count; index++) {
+            sum += readOffset(view.array(), view.arrayOffset(), width, index);
+        }
+        return sum;
+    }
+
     /** Writes the base and the width for values in {@code [minimum, maximum]}, and returns the width. */
     private static int writeHeader(WireWriter writer, long minimum, long maximum) {
         int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum) + 7) / 8;

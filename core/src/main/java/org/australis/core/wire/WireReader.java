@@ -20,6 +20,13 @@ public final class WireReader {
         buffer = ByteBuffer.wrap(bytes).slice(offset, length).order(ByteOrder.LITTLE_ENDIAN);
     }
 
+    /** Returns an independent reader at the same position. */
+    public WireReader duplicate() {
+        WireReader copy = new WireReader(buffer.array(), buffer.arrayOffset(), buffer.limit());
+        copy.buffer.position(position());
+        return copy;
+    }
+
     public int remaining() {
         return buffer.remaining();
     }

@@ -7,6 +7,8 @@ import io.microraft.model.impl.DefaultRaftModelFactory;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
+import java.util.Arrays;
+import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -78,12 +80,19 @@ final class RaftLogCodec {
                 .build();
     }
 
+    private static MembershipChangeMode parseMode(String name) {
+        return Arrays.stream(MembershipChangeMode.values())
+                .filter(mode -> mode.name().equals(name))
+                .findFirst()
+                .orElseThrow(() -> AustralisException.corrupt("unknown membership change mode '" + name + "'"));
+    }
+
     private static Object readMembershipChange(WireReader reader) {
         return MODELS.createUpdateRaftGroupMembersOpBuilder()
                 .setMembers(VoterId.readList(reader))
                 .setVotingMembers(VoterId.readList(reader))
                 .setEndpoint(VoterId.read(reader))
-                .setMode(MembershipChangeMode.valueOf(reader.readString()))
+                .setMode(parseMode(reader.readString()))
                 .build();
     }
 }
