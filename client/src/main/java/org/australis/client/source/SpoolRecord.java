@@ -30,7 +30,9 @@ sealed interface SpoolRecord {
                 new Checkpoint(
                         reader.readVarLong(),
                         reader.readList(_ -> Map.entry(reader.readString(), reader.readLong())).stream()
-                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, _) -> { throw reader.createError("a spool record names a stream twice"); })));
+                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (_, _) -> {
+                                    throw reader.createError("a spool record names a stream twice");
+                                })));
             case ADDITION -> new Addition(reader.readVarLong(), SegmentExtent.read(reader), reader.readBytes());
             case RELEASE -> new Release(reader.readVarLong(), SegmentExtent.read(reader));
         };

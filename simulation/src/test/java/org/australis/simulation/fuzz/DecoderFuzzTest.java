@@ -53,8 +53,9 @@ class DecoderFuzzTest {
     @MethodSource("listDecoders")
     void decoderAcceptsOrRefusesDamagedInput(Method method) {
         boolean takesBytes = method.getParameterTypes()[0] == byte[].class;
-        fuzzDecoder(ParserFuzzer.SMALL_ALLOCATION_BYTES, reader ->
-                ReflectionSupport.invokeMethod(method, null, takesBytes ? reader.readRaw(reader.remaining()) : reader));
+        fuzzDecoder(
+                ParserFuzzer.SMALL_ALLOCATION_BYTES,
+                reader -> { Object argument = takesBytes ? reader.readRaw(reader.remaining()) : reader; ReflectionSupport.invokeMethod(method, null, argument); });
     }
 
     @ParameterizedTest
@@ -64,17 +65,19 @@ class DecoderFuzzTest {
                 root,
                 new PipelineOptions(BEGINNING, Map.of(InputData.LABELS, InputData.createLabels()), Long.MAX_VALUE));
         // Valid batches may precede the damage.
-fuzzDecoder(ParserFuzzer.BATCH_ALLOCATION_BYTES, factory::restore);
+        fuzzDecoder(ParserFuzzer.BATCH_ALLOCATION_BYTES, factory::restore);
     }
 
     private static void fuzzDecoder(long maxRefusalBytes, Consumer<WireReader> decoder) {
-        ParserFuzzer.fuzzParser(RECORDING.findValidInputs(decoder), maxRefusalBytes, bytes -> decoder.accept(new WireReader(bytes)));
+        ParserFuzzer.fuzzParser(
+                RECORDING.findValidInputs(decoder), maxRefusalBytes, bytes -> decoder.accept(new WireReader(bytes)));
     }
 
     /** The engine has one entry point for bytes, which is {@code PipelineFactory.restore}. */
     private static boolean isDecoder(JavaMethod method) {
         return !method.getFullName().startsWith("org.australis.engine.")
-                && method.getModifiers().contains(JavaModifier.STATIC) && !method.getModifiers().contains(JavaModifier.PRIVATE)
+                && method.getModifiers().contains(JavaModifier.STATIC)
+                && !method.getModifiers().contains(JavaModifier.PRIVATE)
                 && method.getRawParameterTypes().size() == 1
                 && method.getRawParameterTypes()
                         .getFirst()

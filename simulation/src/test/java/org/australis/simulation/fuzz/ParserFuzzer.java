@@ -26,7 +26,9 @@ final class ParserFuzzer {
 
     /** Parses mutations of {@code validInputs} and of accepted mutations. A refusal may allocate {@code maxRefusalBytes}. */
     static void fuzzParser(List<byte[]> validInputs, long maxRefusalBytes, Consumer<byte[]> parser) {
-        assertThat(validInputs).as("valid inputs; RecordedBytes must exercise each decoder").isNotEmpty();
+        assertThat(validInputs)
+                .as("valid inputs; RecordedBytes must exercise each decoder")
+                .isNotEmpty();
         List<byte[]> corpus = new ArrayList<>(validInputs);
         SplittableRandom random = new SplittableRandom(Mutator.SEED);
         int acceptedCount = 0;

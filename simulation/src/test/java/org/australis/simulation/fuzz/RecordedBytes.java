@@ -1,14 +1,14 @@
 package org.australis.simulation.fuzz;
 
-import java.util.LinkedHashMap;
-import java.util.SplittableRandom;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.australis.cluster.metadata.QueryEntry;
@@ -54,12 +54,13 @@ final class RecordedBytes {
         simulation.runFor(8 * SECOND);
         world.listProcesses().forEach(this::addFiles);
         samples.addAll(framesByShape.values());
-// Small values are valid in most formats, also in those that the simulation does not write.
-SplittableRandom random = world.createRandom();
-for (int index = 0; index < 20; index++) {
-byte[] sample = new byte[SHORT_FRAME_BYTES];
-random.ints(4L * index, 0, sample.length).forEach(position -> sample[position]++);
-samples.add(sample); }
+        // Small values are valid in most formats, also in those that the simulation does not write.
+        SplittableRandom random = world.createRandom();
+        for (int index = 0; index < 20; index++) {
+            byte[] sample = new byte[SHORT_FRAME_BYTES];
+            random.ints(4L * index, 0, sample.length).forEach(position -> sample[position]++);
+            samples.add(sample);
+        }
         queries = simulation.getCluster().getCatalog().list(QueryEntry.KIND);
     }
 
@@ -110,7 +111,7 @@ samples.add(sample); }
     private void addFrame(byte[] bytes) {
         if (bytes.length <= MAX_FRAME_BYTES) {
             int length = bytes.length < SHORT_FRAME_BYTES ? bytes.length : bytes.length - bytes.length % 64;
-framesByShape.put(List.of((int) bytes[0], length), bytes);
+            framesByShape.put(List.of((int) bytes[0], length), bytes);
         }
     }
 }

@@ -1,0 +1,111 @@
+#!/usr/bin/env python3
+"""Checks that the tests can fail: plants each bug of planted_bugs.toml in a temporary copy and runs its test.
+
+Needs Python 3.11, Maven, and JAVA_HOME set to JDK 25. Exits with 1 unless every bug is caught.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+TEST_TIMEOUT_SECONDS = 600
+
+
+def find_source(root, name):
+    """Returns the one Java file whose path ends in `name`."""
+    (path,) = root.glob(f"*/src/**/{name}.java")
+    return path
+
+
+def plant_bug(root, bug):
+    """Returns the text of the bug's file after its substitution. White space is ignored in the match."""
+    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug["old"])))
+    text, match_count = re.subn(pattern, lambda _: bug["new"], find_source(root, bug["file"]).read_text())
+    if match_count != 1:
+        sys.exit(f"{bug['file']} has {match_count} matches of {bug['old']!r}; expected 1")
+    return text
+
+
+def build_copy(root):
+    """Copies the working tree to `root`, compiles it, and returns the class path of the tests."""
+    for name in subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard"], cwd=REPOSITORY, text=True).splitlines():
+        (root / name).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(REPOSITORY / name, root / name)
+    junit_version = re.search(r"junit-bom</artifactId>\s*<version>(.*?)<", (root / "pom.xml").read_text())[1]
+    for arguments in (
+        ["-pl", "simulation", "-am", "test-compile", "dependency:build-classpath", "-Dmdep.outputFile=target/class-path"],
+        ["-N", "dependency:copy", f"-Dartifact=org.junit.platform:junit-platform-console-standalone:{junit_version}"],
+    ):
+        subprocess.run(["mvn", "-B", "-q", *arguments], cwd=root, check=True, stdout=sys.stderr)
+    entries = [root / "target/dependency/*", *root.glob("*/target/*classes"), (root / "simulation/target/class-path").read_text()]
+    return os.pathsep.join(map(str, entries))
+
+
+def run_tests(root, class_path, tests):
+    """Runs tests named `Class#method`, and returns the first failure, or None if all pass."""
+    selectors = []
+    for test in tests:
+        class_name, method = test.split("#")
+        package = re.search(r"package (.*);", find_source(root, class_name).read_text())[1]
+        selectors.append(f"--select-method={package}.{class_name}#{method}")
+    command = [Path(os.environ["JAVA_HOME"], "bin/java"), "-ea", "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+    command += ["-cp", class_path, "org.junit.platform.console.ConsoleLauncher", "execute", "--details=summary", "--fail-fast"]
+    result = subprocess.run(command + selectors, capture_output=True, text=True, timeout=TEST_TIMEOUT_SECONDS, check=False)
+    if result.returncode == 0:
+        return None
+    failure = re.search(r"=> (.*?)\n +[\w.$/]+\(\w+\.java", result.stdout, re.DOTALL)
+    if failure is None:
+        sys.exit(f"cannot run {tests}:\n{result.stderr}")
+    return " ".join(failure[1].split())[:200]
+
+
+def run_with_bug(root, class_path, bug):
+    """Compiles the bug's file into a directory that shadows the build, and returns the failure of its test, or None."""
+    with tempfile.TemporaryDirectory() as directory:
+        source = Path(directory, Path(bug["file"]).name + ".java")
+        source.write_text(plant_bug(root, bug))
+        subprocess.run([Path(os.environ["JAVA_HOME"], "bin/javac"), "-proc:none", "-cp", class_path, "-d", directory, source], check=True)
+        return run_tests(root, directory + os.pathsep + class_path, [bug["test"]])
+
+
+def main():
+    bugs = tomllib.loads(Path(__file__).with_name("planted_bugs.toml").read_text())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", metavar="BUG", help="the bugs to plant; default: all")
+    parser.add_argument("--jobs", type=int, default=4, help="how many tests run at once")
+    options = parser.parse_args()
+    names = options.names or list(bugs)
+    for name in names:
+        if name not in bugs:
+            parser.error(f"unknown bug {name!r}; the bugs are {', '.join(bugs)}")
+        plant_bug(REPOSITORY, bugs[name])
+    os.nice(19)
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(options.jobs) as executor:
+        root = Path(directory)
+        class_path = build_copy(root)
+
+        def check_bug(name):
+            bug = bugs[name]
+            if failure := run_tests(root, class_path, [bug["test"]]):
+                verdict = "FAILS WITHOUT THE BUG"
+            else:
+                failure = run_with_bug(root, class_path, bug)
+                verdict = "caught" if failure else "ESCAPED"
+            print(f"{verdict}: {name}, {bug['test']}\n    {failure or ''}", flush=True)
+            return verdict == "caught"
+
+        caught_count = sum(executor.map(check_bug, names))
+    print(f"{caught_count} of {len(names)} bugs caught")
+    return int(caught_count < len(names))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
