@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.australis.client.RowBuffer;
 import org.australis.client.admin.AdminClient;
+import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
@@ -77,6 +78,18 @@ class ClusterFuzzTest {
             simulation.runFor(SECOND / 2);
             process.restart();
         }
+        // A node that cannot open its copy of a partition would stay out of the replica set.
+        simulation
+                .getWorld()
+                .runUntil(
+                        () -> simulation.getCluster().getCatalog().list(PartitionEntry.KIND).stream()
+                                .allMatch(partition -> partition
+                                        .members()
+                                        .containsAll(simulation
+                                                .getCluster()
+                                                .getConfig()
+                                                .listNodeNames(partition.id().region()))),
+                        120 * SECOND);
         simulation.verify();
     }
 

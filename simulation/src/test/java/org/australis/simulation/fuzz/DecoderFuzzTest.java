@@ -53,9 +53,10 @@ class DecoderFuzzTest {
     @MethodSource("listDecoders")
     void decoderAcceptsOrRefusesDamagedInput(Method method) {
         boolean takesBytes = method.getParameterTypes()[0] == byte[].class;
-        fuzzDecoder(
-                ParserFuzzer.SMALL_ALLOCATION_BYTES,
-                reader -> { Object argument = takesBytes ? reader.readRaw(reader.remaining()) : reader; ReflectionSupport.invokeMethod(method, null, argument); });
+        fuzzDecoder(ParserFuzzer.SMALL_ALLOCATION_BYTES, reader -> {
+            Object argument = takesBytes ? reader.readRaw(reader.remaining()) : reader;
+            ReflectionSupport.invokeMethod(method, null, argument);
+        });
     }
 
     @ParameterizedTest

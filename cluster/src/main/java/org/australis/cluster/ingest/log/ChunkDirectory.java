@@ -32,7 +32,7 @@ public final class ChunkDirectory {
     }
 
     /** Opens the chunks in the order of their indexes. The last one is unsealed. */
-    List<Chunk> openChunks() {
+    List<Chunk> openChunks(long checkpointIndex) {
         List<String> names = storage.list(path).stream()
                 .filter(name -> name.endsWith(SUFFIX))
                 .toList();
@@ -40,7 +40,11 @@ public final class ChunkDirectory {
         for (String name : names) {
             String chunkPath = path + "/" + name;
             try {
-                chunks.add(Chunk.open(storage, chunkPath, !name.equals(names.getLast())));
+                Chunk chunk = Chunk.open(storage, chunkPath, !name.equals(names.getLast()));
+                chunks.add(
+                        chunk.getSummary() != null && chunk.getEndIndex() > checkpointIndex
+                                ? repairIndex(chunk)
+                                : chunk);
             } catch (AustralisException exception) {
                 if (exception.code() != AustralisException.Code.CORRUPT) {
                     throw exception;
@@ -65,6 +69,18 @@ public final class ChunkDirectory {
         file.sync(callback);
         file.close();
         storage.delete(chunk.getPath());
+    }
+
+    /** Recovery reads the index of a sealed chunk beyond the checkpoint. If that is damaged, the entries are scanned. */
+    private Chunk repairIndex(Chunk chunk) {
+        try {
+            chunk.getEntries();
+            chunk.unload();
+            return chunk;
+        } catch (AustralisException damage) {
+            LOG.error("Rebuilding the index of a chunk: {}", damage.getMessage());
+            return Chunk.open(storage, chunk.getPath(), false);
+        }
     }
 
     private void removeHeaderlessFile(String chunkPath, AustralisException cause) {

@@ -50,7 +50,7 @@ public final class EntryLog {
         this.maxChunkBytes = maxChunkBytes;
         groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk);
         long nextIndex = checkpointIndex + 1;
-        for (Chunk chunk : directory.openChunks()) {
+        for (Chunk chunk : directory.openChunks(checkpointIndex)) {
             if (chunk.getFirstIndex() > nextIndex || chunk.getEndIndex() == chunk.getFirstIndex()) {
                 directory.eraseChunk(chunk, groupSync.trackSync());
             } else {
