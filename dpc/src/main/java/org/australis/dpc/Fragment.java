@@ -143,7 +143,12 @@ public final class Fragment {
             if (tentativeLane != null && span.from() < tentativeLane.getOutputFrontier()) {
                 reviser.recordChange(span.from(), Math.min(span.to(), tentativeLane.getOutputFrontier()), isLive);
                 if (isLive) {
-                    pacer.recordLiveChange(environment.clock().monotonicNanos());
+                    long now = environment.clock().monotonicNanos();
+                    pacer.recordLiveChange(now, timeline.findOrigin(span.from()));
+                    pacer.recordLiveChange(now, timeline.findOrigin(span.to() - 1));
+                    if (pacer.allowsRevision(now)) {
+                        environment.scheduler().execute(Fragment.this::startDueRevision);
+                    }
                 }
                 scheduleRevisionCheck();
             }
@@ -343,21 +348,25 @@ public final class Fragment {
         revisionCheckScheduled = true;
         environment.scheduler().schedule(RevisionPacer.CHECK_INTERVAL_NANOS, () -> {
             revisionCheckScheduled = false;
-            if (!closed) {
-                long now = environment.clock().monotonicNanos();
-                if (pacer.allowsRevision(now)
-                        && reviser.startRevision(
-                                stableLane,
-                                union.getStableFrontier(),
-                                isStableLaneBlocked(
-                                        tentativeLane != null && tentativeLane.lacksCurrentInput()
-                                                ? BLOCKED_NANOS
-                                                : BLOCKED_WITH_ALL_INPUT_NANOS))) {
-                    pacer.recordStart(now);
-                }
-                scheduleRevisionCheck();
-                scheduleWork();
-            }
+            startDueRevision();
         });
+    }
+
+    private void startDueRevision() {
+        if (!closed) {
+            long now = environment.clock().monotonicNanos();
+            if (pacer.allowsRevision(now)
+                    && reviser.startRevision(
+                            stableLane,
+                            union.getStableFrontier(),
+                            isStableLaneBlocked(
+                                    tentativeLane != null && tentativeLane.lacksCurrentInput()
+                                            ? BLOCKED_NANOS
+                                            : BLOCKED_WITH_ALL_INPUT_NANOS))) {
+                pacer.recordStart(now);
+            }
+            scheduleRevisionCheck();
+            scheduleWork();
+        }
     }
 }

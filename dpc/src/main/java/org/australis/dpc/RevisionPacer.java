@@ -11,7 +11,7 @@ final class RevisionPacer {
 
     private final long deadlineNanos;
     private boolean hasChanges;
-    private long firstChangeNanos;
+    private long burstEndNanos;
     private long lastChangeNanos;
     private long startNanos;
     private long pauseEndNanos;
@@ -20,8 +20,13 @@ final class RevisionPacer {
         this.deadlineNanos = deadlineNanos;
     }
 
-    void recordLiveChange(long now) {
-        firstChangeNanos = hasChanges ? firstChangeNanos : now;
+    /** Records a change of input that was sent at {@code originNanos}, or long ago if that is {@code NO_ORIGIN}. */
+    void recordLiveChange(long now, long originNanos) {
+        burstEndNanos = hasChanges ? burstEndNanos : now + deadlineNanos / 6;
+        // Input that can still meet the bound waits no longer than its deadline.
+        if (originNanos > now - 3 * deadlineNanos) {
+            burstEndNanos = Math.min(burstEndNanos, originNanos + deadlineNanos);
+        }
         lastChangeNanos = now;
         hasChanges = true;
     }
@@ -29,9 +34,7 @@ final class RevisionPacer {
     /** An input that has just returned sends its recent segments in a burst, and one revision after it is enough. */
     boolean allowsRevision(long now) {
         return now >= pauseEndNanos
-                && (!hasChanges
-                        || now - lastChangeNanos >= CHECK_INTERVAL_NANOS
-                        || now - firstChangeNanos >= deadlineNanos / 6);
+                && (!hasChanges || now - lastChangeNanos >= CHECK_INTERVAL_NANOS || now >= burstEndNanos);
     }
 
     void recordStart(long now) {

@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.australis.core.AustralisException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -133,8 +134,9 @@ public final class SimulatedCluster {
                 .getFirst();
     }
 
-    /** A handler may let the error of a full disk reset its session. */
+    /** A handler may let the error of a full disk or a corrupted file reset its session. */
     private void reportFailure(String nodeName, Throwable failure) {
+if (world.getProcess(nodeName).getDisk().isCorrupted() && failure instanceof AustralisException && String.valueOf(failure.getMessage()).contains("corrupt record")) {return;}
         if (!expectedFailures.test(failure)
                 && !(failure instanceof UncheckedIOException
                         && world.getProcess(nodeName).getDisk().isLimited())) {

@@ -31,6 +31,7 @@ public final class SimulatedDisk {
     private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
     private long lastCompletionTime;
     private int powerLossCount;
+    private boolean corrupted;
 
     SimulatedDisk(EventQueue events, SplittableRandom random) {
         this.events = events;
@@ -68,6 +69,12 @@ public final class SimulatedDisk {
     /** Flips one random bit of a file, unless the file is empty. */
     public void corruptFile(String path) {
         Objects.requireNonNull(files.get(path)).flipBit(random);
+        corrupted = true;
+    }
+
+    /** Returns whether {@link #corruptFile} has been called on this disk or its original. */
+    public boolean isCorrupted() {
+        return corrupted;
     }
 
     /** Returns a backup of the current content. */
@@ -75,6 +82,7 @@ public final class SimulatedDisk {
         SimulatedDisk copy = new SimulatedDisk(events, random.split());
         files.forEach((path, content) -> copy.files.put(path, content.copy()));
         copy.durableFiles.putAll(copy.files);
+        copy.corrupted = corrupted;
         return copy;
     }
 

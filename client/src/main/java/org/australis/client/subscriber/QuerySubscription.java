@@ -16,7 +16,6 @@ import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.MissingInputs;
 import org.australis.protocol.feed.Segment;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +37,12 @@ public final class QuerySubscription {
     private final QueryListener listener;
     private final String spoolDirectory;
     private final Scheduler.Timer pollTimer;
+    private final StatusTracker statusTracker = new StatusTracker();
     private AdminMethods.@Nullable QueryDescription query;
     private @Nullable Feed feed;
     private @Nullable EventSequencer sequencer;
     private @Nullable FeedReceiver receiver;
-    private List<MissingInput> stalledOn = List.of();
-    private QueryEvent.Status lastStatus = new QueryEvent.Status(FeedState.STABLE, List.of());
+    private long connectNanos;
     private long lastEventNanos;
     private long nextDescribeNanos;
     private boolean hasDeliveredStable;
@@ -146,6 +145,10 @@ public final class QuerySubscription {
                 target,
                 FeedReceiver.Mode.ALL_REPLICAS,
                 new ReceiverListener());
+        if (description.monotonic()) {
+            newReceiver.enableVersionMerging();
+        }
+        connectNanos = endpoint.monotonicNanos();
         newReceiver.setReplicas(description.outputNodes());
         return newReceiver;
     }
@@ -154,7 +157,7 @@ public final class QuerySubscription {
         @Override
         public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
             Objects.requireNonNull(sequencer).recordSegment(segment, changedSpans, originNanos);
-            if (!stalledOn.isEmpty()) {
+            if (statusTracker.isStalled()) {
                 updateStall();
             }
             deliverEvents();
@@ -184,14 +187,15 @@ public final class QuerySubscription {
         if (query != null && feed != null) {
             pollReceiver(query, feed);
         } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
-            stalledOn = List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from));
+            statusTracker.recordStallCause(
+                    List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)));
         }
         if (!closed && now >= nextDescribeNanos && (receiver == null || !receiver.areAllReplicasResponsive())) {
             describeQuery();
         }
         deliverEvents();
         if (!paused && now - lastEventNanos > KEEPALIVE_NANOS) {
-            deliver(lastStatus);
+            deliver(statusTracker.getStatus());
         }
     }
 
@@ -221,9 +225,15 @@ public final class QuerySubscription {
 
     private void updateStall() {
         if (query != null && receiver != null && feed != null) {
-            stalledOn = receiver.findStallCause(
-                    Math.max(MIN_STALL_TIMEOUT_NANOS, query.maxDelayNanos() / 2),
-                    describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
+            long timeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, query.maxDelayNanos() / 2);
+            List<MissingInput> cause = endpoint.monotonicNanos() - connectNanos < timeoutNanos
+                            && !statusTracker.isStalled()
+                    ? null
+                    : receiver.findStallCause(
+                            timeoutNanos, describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
+            if (cause != null) {
+                statusTracker.recordStallCause(cause);
+            }
         }
     }
 
@@ -241,18 +251,11 @@ public final class QuerySubscription {
     }
 
     private void deliverStatusChange() {
-        QueryEvent.Status status;
-        if (sequencer == null || !stalledOn.isEmpty()) {
-            status = new QueryEvent.Status(stalledOn.isEmpty() ? FeedState.STABLE : FeedState.STALLED, stalledOn);
-        } else {
-            status = new QueryEvent.Status(sequencer.getState(), sequencer.getMissing());
-        }
-        boolean changed = status.state() != lastStatus.state()
-                || MissingInputs.weighAbsentInput(status.missing())
-                        != MissingInputs.weighAbsentInput(lastStatus.missing());
-        lastStatus = status;
+        boolean changed = sequencer == null
+                ? statusTracker.updateStatus(FeedState.STABLE, List.of())
+                : statusTracker.updateStatus(sequencer.getState(), sequencer.getMissing());
         if (changed) {
-            deliver(status);
+            deliver(statusTracker.getStatus());
         }
     }
 

@@ -12,6 +12,7 @@ import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Monotonicity;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.AdminMethods.NameRequest;
@@ -138,6 +139,7 @@ public final class AdminService {
                     query.keyColumns(),
                     query.start(),
                     query.maxDelayNanos(),
+                    Monotonicity.isMonotonic(query.plan()),
                     query.stages().size() - 1,
                     query.listOutputNodes());
         });

@@ -109,10 +109,14 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     boolean updateStall(long now) {
         boolean wasLongStall = !stalledOn.isEmpty() && now - lastInputNanos > LONG_STALL_NANOS;
         Predicate<PartitionView.StreamView> isOpen = stream -> stream.getCommittedFrontier() != Timestamps.END;
+        Predicate<PartitionView.StreamView> isActive = isOpen.and(stream -> !stream.isPaused());
         boolean receivesInput = channels.stream()
                 .anyMatch(channel ->
-                        isOpen.test(channel.stream()) && channel.stream().isSourceResponsive());
-        stalledOn = receivesInput ? List.of() : describeStreams(MissingInput.Cause.ABSENT, isOpen);
+                        isActive.test(channel.stream()) && channel.stream().isSourceResponsive());
+        stalledOn = receivesInput ? List.of() : describeStreams(MissingInput.Cause.ABSENT, isActive);
+        if (!receivesInput && stalledOn.isEmpty()) {
+            stalledOn = describeStreams(MissingInput.Cause.PAUSED, _ -> true);
+        }
         lastInputNanos = receivesInput ? now : lastInputNanos;
         return wasLongStall && receivesInput;
     }

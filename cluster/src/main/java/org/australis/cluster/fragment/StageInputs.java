@@ -33,6 +33,8 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     /** More slow inputs than this show a general overload, which further scans would deepen. */
     private static final int MAX_HEDGED_SLOW_COUNT = 2;
 
+private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
+
     /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
     private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
 
@@ -49,6 +51,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
 
     private final Map<Integer, Long> membershipVersionsByScan = new TreeMap<>();
     private final Map<Integer, ScanSites> sitesByScan = new TreeMap<>();
+    private final List<FeedReceiver> scanReceivers = new ArrayList<>();
     private final SUnion union;
 
     /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
@@ -79,6 +82,10 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
             } else {
                 addStageChannels(port, producers.get(port).index());
             }
+        }
+        // With a single channel, one replica's view always contains the other's.
+        if (channels.size() > 1) {
+            scanReceivers.forEach(FeedReceiver::enableRelays);
         }
     }
 
@@ -162,20 +169,24 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         trim(time);
     }
 
-    /** Returns the unreachable input if no input can arrive; otherwise an empty list. */
-    List<MissingInput> findStallCause() {
+    /** Returns the unreachable input if no input can arrive; otherwise an empty list. Null means not yet known. */
+@Nullable List<MissingInput> findStallCause() {boolean isKnown = true;
+        boolean isKnown = true;
         List<MissingInput> causes = new ArrayList<>(emptyScans);
         for (InputChannel channel : channels) {
             if (channel.getStableFrontier() != Timestamps.END) {
                 List<MissingInput> cause =
                         channel.getReceiver().findStallCause(query.getStallTimeoutNanos(), channel.describeAbsence());
-                if (cause.isEmpty()) {
+                if (cause == null) {
+                    isKnown = false;
+                } else if (cause.isEmpty()) {
                     return cause;
+                } else {
+                    causes.addAll(cause);
                 }
-                causes.addAll(cause);
             }
         }
-        return MissingInputs.merge(causes);
+        return isKnown ? MissingInputs.merge(causes) : null;
     }
 
     /** Returns why a producer has failed for good, or null. */
@@ -295,7 +306,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                         id.partition(),
                         table.membershipVersion(),
                         streamCountsByRegion.getOrDefault(region, 0)),
-                FeedReceiver.Mode.FIRST_HEALTHY,
+                allowsFailover() ? FeedReceiver.Mode.FIRST_HEALTHY : FeedReceiver.Mode.ALL_REPLICAS,
                 () -> new MissingInput(
                         MissingInput.Cause.ABSENT,
                         tableName,
@@ -337,5 +348,13 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), start);
         channels.add(new InputChannel(
                 port, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producerSupplier, replicaSupplier));
+        if (feedId instanceof FeedId.Scan) {
+            scanReceivers.add(channels.getLast().getReceiver());
+        }
+    }
+
+    /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */
+    private boolean allowsFailover() {
+        return query.getEntry().maxDelayNanos() >= MIN_FAILOVER_BOUND_NANOS;
     }
 }

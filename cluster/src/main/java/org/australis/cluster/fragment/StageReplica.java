@@ -87,6 +87,8 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         recovery = new ReplicaRecovery(endpoint, query, id, recovered != null);
         store.getOutputs()
                 .forEach(output -> broadcasters.add(new LiveBroadcaster(endpoint, output.getStableFrontier())));
+        // A replica claims to get input only once a producer has confirmed it.
+        setStalledOn(List.of(program.identity().withCause(MissingInput.Cause.ABSENT)));
     }
 
     /** Starts the replica, or adapts it to a change of the catalog. */
@@ -114,8 +116,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         StageInputs currentInputs = inputs;
         if (currentInputs != null) {
             currentInputs.poll();
-            stalledOn = currentInputs.findStallCause();
-            broadcasters.forEach(broadcaster -> broadcaster.setStalledOn(stalledOn));
+            setStalledOn(Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
             String upstreamFailure = currentInputs.findUpstreamFailure();
             if (upstreamFailure != null) {
                 stop(upstreamFailure);
@@ -275,6 +276,11 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         }
         LOG.warn("Restarting {} from its checkpoint: {}", getName(), error.getMessage());
         close();
+    }
+
+    private void setStalledOn(List<MissingInput> cause) {
+        stalledOn = cause;
+        broadcasters.forEach(broadcaster -> broadcaster.setStalledOn(cause));
     }
 
     private String getName() {

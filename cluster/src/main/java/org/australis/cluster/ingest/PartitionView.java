@@ -26,6 +26,8 @@ public interface PartitionView {
         /** Returns the first time in {@code (from, limit]} at which a gap in the received spans begins or ends. */
         long findCoverageChange(long from, long limit);
 
+        boolean isPaused();
+
         /** Returns whether the stream is paused or closed, or its source has shown a sign of life in the last 500 ms. */
         boolean isSourceResponsive();
     }

@@ -40,12 +40,17 @@ public final class RowHash {
 
     /** Returns a digest of the rows and their result times. Digests of disjoint batches add up, in any order. */
     public static long computeDigest(Batch batch) {
+        return Arrays.stream(hashRows(batch)).sum();
+    }
+
+    /** Hashes the result time and all columns of each row. */
+    public static long[] hashRows(Batch batch) {
         long[] hashes = Arrays.copyOf(batch.times(), batch.rowCount());
         Arrays.setAll(hashes, row -> mix(hashes[row] + SEED));
         for (Column column : batch.columns()) {
             mixColumn(hashes, column, -0.0);
         }
-        return Arrays.stream(hashes).sum();
+        return hashes;
     }
 
     /** The SplitMix64 finalizer. */

@@ -90,6 +90,7 @@ public final class AdminMethods {
      *
      * @param id never reused, unlike the name
      * @param keyColumns the columns that identify an alert across corrections
+     * @param monotonic whether more input only adds rows to the result
      * @param outputStage the index of the last stage
      * @param outputNodes the replicas of the last stage
      */
@@ -100,6 +101,7 @@ public final class AdminMethods {
             List<Integer> keyColumns,
             long start,
             long maxDelayNanos,
+            boolean monotonic,
             int outputStage,
             List<String> outputNodes) {}
 }

@@ -15,6 +15,7 @@ import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.protocol.feed.OriginTimeline;
 import org.australis.protocol.feed.Segment;
+import org.australis.protocol.feed.VersionMerger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ public final class FeedReceiver {
     private final Mode mode;
     private final Listener listener;
     private final BacklogFetcher fetcher;
+private final RelayedRoutes relayedRoutes;
     private final LagProbe lagProbe = new LagProbe();
     private final StallDetector stallDetector = new StallDetector();
     private final RejectedVersions rejectedVersions = new RejectedVersions();
@@ -70,6 +72,8 @@ public final class FeedReceiver {
     private long checkpointTime = Timestamps.BEGINNING;
     private long lastHedgeNanos;
     private long lastHealthyNanos;
+    private boolean usesRelays;
+    private boolean mergesVersions;
     private boolean closed;
 
     public FeedReceiver(Endpoint endpoint, FeedId feedId, Feed feed, Mode mode, Listener listener) {
@@ -79,7 +83,18 @@ public final class FeedReceiver {
         this.mode = mode;
         this.listener = listener;
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
+        relayedRoutes = new RelayedRoutes(this, endpoint);
         lastHealthyNanos = endpoint.monotonicNanos();
+    }
+
+    /** Also subscribes through third regions: always under ALL_REPLICAS, and otherwise while no replica delivers. */
+    public void enableRelays() {
+        usesRelays = true;
+    }
+
+    /** Makes the tentative rows of a span accumulate over its versions. More input must only ever add rows to the feed. */
+    public void enableVersionMerging() {
+        mergesVersions = true;
     }
 
     /** Sets the producer's replicas, in order of preference. */
@@ -93,6 +108,8 @@ public final class FeedReceiver {
                 count = Math.max(count, nodeNames.indexOf(upstream.getNodeName()) + 1);
             }
             subscribeToFirst(count);
+            relayedRoutes.setReplicas(nodeNames);
+            updateRelays();
         }
     }
 
@@ -111,6 +128,7 @@ public final class FeedReceiver {
                     lagProbe.update(endpoint.monotonicNanos(), isLagging),
                     Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
         }
+        updateRelays();
         for (Segment segment : rejectedVersions.removeDueSegments(endpoint.monotonicNanos())) {
             updateFeed(segment, () -> feed.replaceSpansLackingInputOf(segment), OriginTimeline.NO_ORIGIN, true);
         }
@@ -127,9 +145,9 @@ public final class FeedReceiver {
 
     /**
      * Returns an empty list if input can arrive, or if some has arrived that a source sent within the timeout. Otherwise
-     * returns what a replica is stalled on or, if all are silent, {@code producer}.
+     * returns what a replica is stalled on or, if all are silent, {@code producer}. Returns null while first connecting.
      */
-    public List<MissingInput> findStallCause(long timeoutNanos, MissingInput producer) {
+    public @Nullable List<MissingInput> findStallCause(long timeoutNanos, MissingInput producer) {
         return stallDetector.findCause(endpoint.monotonicNanos(), timeoutNanos, upstreams, producer);
     }
 
@@ -185,14 +203,23 @@ public final class FeedReceiver {
         closed = true;
         fetcher.close();
         subscribeToFirst(0);
+        relayedRoutes.setEnabled(false);
+    }
+
+    FeedId getFeedId() {
+        return feedId;
     }
 
     /** Returns how long a replica whose session has just opened waits before it is subscribed to. */
     long findSubscriptionDelay(Upstream upstream) {
-        boolean isSpare = mode == Mode.FIRST_HEALTHY && upstreams.indexOf(upstream) > 0;
-        return isSpare && endpoint.monotonicNanos() - lastHealthyNanos > LONG_OUTAGE_NANOS
-                ? RECONNECT_STAGGER_NANOS
-                : 0;
+        int index = upstreams.indexOf(upstream);
+        if (mode == Mode.ALL_REPLICAS
+                || index == 0
+                || endpoint.monotonicNanos() - lastHealthyNanos <= LONG_OUTAGE_NANOS) {
+            return 0;
+        }
+        // A relayed route has already taken longer to connect.
+        return index < 0 ? RECONNECT_STAGGER_NANOS / 2 : RECONNECT_STAGGER_NANOS;
     }
 
     void subscribe(Upstream upstream) {
@@ -216,7 +243,7 @@ public final class FeedReceiver {
     }
 
     void acceptFetched(Segment segment) {
-        updateFeed(segment, () -> feed.accept(segment, true), OriginTimeline.NO_ORIGIN, false);
+        updateFeed(segment, () -> acceptSegment(segment, true), OriginTimeline.NO_ORIGIN, false);
     }
 
     void acceptProgress(boolean skippedSegments) {
@@ -227,13 +254,28 @@ public final class FeedReceiver {
     }
 
     private void mergeLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
-        updateFeed(segment, () -> feed.accept(segment, isRevision), originNanos, true);
+        updateFeed(segment, () -> acceptSegment(segment, isRevision), originNanos, true);
         if (!closed
+                && !mergesVersions
                 && !segment.isStable()
                 && upstreams.size() > 1
                 && !feed.findSpansLackingInputOf(segment).isEmpty()) {
             rejectedVersions.addSegment(segment, sender, upstreams, endpoint.monotonicNanos());
         }
+    }
+
+    private List<Span> acceptSegment(Segment segment, boolean isRevision) {
+        return mergesVersions ? VersionMerger.mergeSegment(feed, segment) : feed.accept(segment, isRevision);
+    }
+
+    private void updateRelays() {
+        boolean anyProducing = false;
+        boolean anySilent = false;
+        for (Upstream upstream : upstreams) {
+            anyProducing |= upstream.isProducing(HEDGE_SILENCE_NANOS);
+            anySilent |= !upstream.isConnecting() && !upstream.isResponsive(HEDGE_SILENCE_NANOS);
+        }
+        relayedRoutes.setEnabled(usesRelays && (mode == Mode.ALL_REPLICAS || (anySilent && !anyProducing)));
     }
 
     private void updateFeed(Segment segment, Supplier<List<Span>> update, long originNanos, boolean isLive) {
@@ -310,7 +352,7 @@ public final class FeedReceiver {
             Upstream upstream = obsolete.stream()
                     .filter(candidate -> candidate.getNodeName().equals(nodeName))
                     .findFirst()
-                    .orElseGet(() -> new Upstream(this, endpoint, nodeName));
+                    .orElseGet(() -> new Upstream(this, endpoint, nodeName, null));
             obsolete.remove(upstream);
             selected.add(upstream);
         }

@@ -4,13 +4,14 @@ import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.OriginTimeline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether no input can reach a consumer through one feed. The timeout runs from the origin of the newest input,
  * so the waits of a chain of stages overlap, and a second fault does not restart it.
  */
 final class StallDetector {
-    /** A replica that has just started reports no stall until it has tried its own inputs, which takes less than this. */
+    /** A stall that ends without new input, such as by a source's last heartbeat on a slow path, may be about to resume. */
     private static final long RECOVERY_NANOS = 2 * Timestamps.SECOND;
 
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
@@ -21,7 +22,14 @@ final class StallDetector {
         newestOriginNanos = Math.max(newestOriginNanos, originNanos);
     }
 
+    /** Returns null if no input has arrived yet, and a replica is still being connected to. */
+    @Nullable
     List<MissingInput> findCause(long now, long timeoutNanos, List<Upstream> upstreams, MissingInput producer) {
+        if (newestOriginNanos == OriginTimeline.NO_ORIGIN
+                && cause.isEmpty()
+                && upstreams.stream().anyMatch(Upstream::isConnecting)) {
+            return null;
+        }
         if (newestOriginNanos > now - timeoutNanos) {
             cause = List.of();
             return cause;
@@ -39,10 +47,8 @@ final class StallDetector {
     private List<MissingInput> findCurrentCause(List<Upstream> upstreams, MissingInput producer) {
         List<MissingInput> currentCause = List.of(producer);
         for (Upstream upstream : upstreams) {
-            // Once input has flowed, a replica that is only being hedged to does not postpone the report.
-            if (upstream.isProducing(FeedReceiver.HEDGE_SILENCE_NANOS)
-                    || (upstream.isConnecting() && newestOriginNanos == OriginTimeline.NO_ORIGIN)) {
-                return List.of();
+            if (upstream.isProducing(FeedReceiver.HEDGE_SILENCE_NANOS)) {
+                return upstream.getStalledOn();
             }
             if (upstream.isResponsive(FeedReceiver.HEDGE_SILENCE_NANOS)
                     && !upstream.getStalledOn().isEmpty()) {

@@ -5,7 +5,6 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
-import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.FeedRequest;
 import org.australis.protocol.feed.MissingInput;
@@ -31,6 +30,7 @@ final class Upstream implements SessionHandler {
     private final FeedReceiver receiver;
     private final Endpoint endpoint;
     private final String nodeName;
+    private final @Nullable String relayRegion;
     private final Session session;
     private final long createdNanos;
     private boolean hasAnswered;
@@ -44,15 +44,18 @@ final class Upstream implements SessionHandler {
     private int absentWeight;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
-    private @Nullable FeedId subscription;
+
     private Scheduler.@Nullable Timer subscriptionTimer;
 
-    Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName) {
+    Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName, @Nullable String relayRegion) {
+        this.relayRegion = relayRegion;
         this.receiver = receiver;
         this.endpoint = endpoint;
         this.nodeName = nodeName;
         createdNanos = endpoint.monotonicNanos();
-        session = endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this);
+        session = relayRegion == null
+                ? endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this)
+                : endpoint.messenger().connectThroughRegion(relayRegion, nodeName, Service.FEED, this);
     }
 
     String getNodeName() {
@@ -104,9 +107,9 @@ final class Upstream implements SessionHandler {
         return hasAnswered && session.getSilenceNanos() < timeoutNanos;
     }
 
-    /** Returns whether the replica answers and gets input. */
+    /** Returns whether the replica answers, and gets input or expects none. */
     boolean isProducing(long timeoutNanos) {
-        return isResponsive(timeoutNanos) && stalledOn.isEmpty() && failure == null;
+        return isResponsive(timeoutNanos) && MissingInputs.weighAbsentInput(stalledOn) == 0 && failure == null;
     }
 
     boolean acceptsFetch() {
@@ -120,9 +123,7 @@ final class Upstream implements SessionHandler {
     }
 
     void send(FeedRequest request) {
-        if (request instanceof FeedRequest.Subscribe subscribe) {
-            subscription = subscribe.feed();
-        }
+
         session.send(request::write);
     }
 
@@ -144,7 +145,14 @@ final class Upstream implements SessionHandler {
     @Override
     public void onMessage(Session source, WireReader reader) {
         FeedMessage message = FeedMessage.read(reader);
-        LOG.trace("{} from {}: {}", subscription, nodeName, message);
+        if (LOG.isTraceEnabled()) {
+            LOG.trace(
+                    "{} from {}{}: {}",
+                    receiver.getFeedId(),
+                    nodeName,
+                    relayRegion == null ? "" : " through " + relayRegion,
+                    message);
+        }
         switch (message) {
             case FeedMessage.Data data -> {
                 Segment segment = data.segment();

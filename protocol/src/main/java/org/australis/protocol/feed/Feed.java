@@ -166,16 +166,17 @@ public final class Feed {
             return limit;
         }
         long cursor = Math.max(from, log.getEnd());
-        int weight = 0;
+        List<MissingInput> missing = List.of();
         for (Segment segment : overlay.findOverlapping(cursor, limit)) {
-            int segmentWeight = MissingInputs.weighAbsentInput(segment.missing());
+
             if (cursor == from && segment.from() > from) {
                 return segment.from();
             }
-            if (cursor > from && (segment.from() > cursor || segmentWeight != weight)) {
+            if (cursor > from
+                    && (segment.from() > cursor || !MissingInputs.haveSameAbsentInput(segment.missing(), missing))) {
                 return cursor;
             }
-            weight = segmentWeight;
+            missing = segment.missing();
             cursor = segment.to();
         }
         return cursor == from ? limit : Math.min(cursor, limit);
@@ -241,7 +242,7 @@ public final class Feed {
                 != RowHash.computeDigest(incoming.slice(old.from(), old.to()).decodeRows());
     }
 
-    private void store(Segment segment) {
+    void store(Segment segment) {
         if (!segment.isStable() || segment.from() > log.getEnd() || isStablePrefixFull()) {
             overlay.put(segment);
         } else {

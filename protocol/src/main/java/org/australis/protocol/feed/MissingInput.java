@@ -18,7 +18,9 @@ public record MissingInput(Cause cause, String table, String region, List<String
         /** The input has arrived but is not yet durable on every ingest member. */
         UNCOMMITTED,
         /** Earlier input is still being transferred or processed. */
-        BACKLOG
+        BACKLOG,
+        /** The streams are paused or closed, so none of their input is expected. Only a producer's stall report has this cause. */
+        PAUSED
     }
 
     /** Describes a fragment. Its name counts stages and partitions from 1, as EXPLAIN does. */

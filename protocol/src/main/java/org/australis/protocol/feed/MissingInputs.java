@@ -45,6 +45,10 @@ public final class MissingInputs {
         return weight;
     }
 
+    public static boolean haveSameAbsentInput(List<MissingInput> first, List<MissingInput> second) {
+        return first.equals(second) || !(lacksOtherInput(first, second) || lacksOtherInput(second, first));
+    }
+
     /** Returns whether some input is absent according to {@code entries} but not according to {@code others}. */
     static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) {
         return !entries.equals(others)

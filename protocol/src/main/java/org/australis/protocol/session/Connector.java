@@ -29,12 +29,16 @@ final class Connector {
 
     /** Takes over an established connection. */
     interface Listener {
-        Link createLink(Transport.Connection connection);
+        /** {@code followsOutage} says that an earlier attempt got no answer, so the path was down, not merely slow. */
+        Link createLink(Transport.Connection connection, boolean followsOutage);
     }
 
     private final SessionMessenger messenger;
     private final String nodeName;
     private final TrafficClass trafficClass;
+    /** If it is set, each "direct" attempt is a tunnel through this region, and no other relay is tried. */
+    private final @Nullable String relayRegion;
+
     private final Listener listener;
     private final Consumer<AustralisException> refusalListener;
     private final List<Attempt> directAttempts = new ArrayList<>();
@@ -47,11 +51,13 @@ final class Connector {
             SessionMessenger messenger,
             String nodeName,
             TrafficClass trafficClass,
+            @Nullable String relayRegion,
             Listener listener,
             Consumer<AustralisException> refusalListener) {
         this.messenger = messenger;
         this.nodeName = nodeName;
         this.trafficClass = trafficClass;
+        this.relayRegion = relayRegion;
         this.listener = listener;
         this.refusalListener = refusalListener;
     }
@@ -73,6 +79,9 @@ final class Connector {
 
     /** Advances the search for a tunnel. A refused attempt means that the node is down, so it causes no search. */
     void connectThroughRelay(long now) {
+        if (relayRegion != null) {
+            return;
+        }
         Attempt attempt = tunnelAttempt;
         if (attempt == null) {
             if (now - unansweredSinceTime >= RELAY_DELAY_NANOS) {
@@ -81,7 +90,7 @@ final class Connector {
         } else if (now - attempt.connectTime >= TUNNEL_HOLD_NANOS) {
             LOGGER.info("Reaching {} through {}, because the direct link does not work", nodeName, attempt.relayName);
             tunnelAttempt = null;
-            attempt.establish();
+            attempt.establish(true);
         } else if (now - attempt.startTime > TUNNEL_TIMEOUT_NANOS && attempt.connectTime == Long.MAX_VALUE) {
             abandonTunnelAttempt();
         }
@@ -129,18 +138,22 @@ final class Connector {
         Attempt(long startTime, @Nullable String relayName) {
             this.startTime = startTime;
             this.relayName = relayName;
-            connection = relayName == null
+            String firstHop = relayRegion == null
+                    ? relayName
+                    : messenger.getRelaySelector().selectRelay(relayRegion);
+            connection = firstHop == null
                     ? messenger.openConnection(nodeName, this)
-                    : new Tunnel(messenger, relayName, nodeName, trafficClass, this);
+                    : new Tunnel(messenger, firstHop, nodeName, trafficClass, this);
         }
 
         @Override
         public void onConnect() {
             connectTime = messenger.getClock().monotonicNanos();
             if (relayName == null) {
+                boolean followsOutage = directAttempts.indexOf(this) > 0;
                 directAttempts.remove(this);
                 abandonAttempts();
-                establish();
+                establish(followsOutage);
             }
         }
 
@@ -174,9 +187,9 @@ final class Connector {
                     "cannot verify the identity of node " + nodeName + ": " + cause));
         }
 
-        void establish() {
+        void establish(boolean followsOutage) {
             messenger.getRelaySelector().recordSuccess(nodeName, relayName);
-            link = listener.createLink(connection);
+            link = listener.createLink(connection, followsOutage);
         }
     }
 }

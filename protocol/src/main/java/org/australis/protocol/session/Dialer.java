@@ -17,12 +17,15 @@ import org.slf4j.LoggerFactory;
  * Keeps a link to one node for one traffic class while sessions need it, and opens the sessions on it.
  *
  * <p>While the link is relayed or stalled, the dialer connects a standby link. It takes over only after the node has
- * answered on it, so a node that is merely slow or paused causes no reset.
+ * answered on it, so a node that is merely slow or paused causes no reset. After an outage of the path, it takes over at once.
  */
 final class Dialer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Dialer.class);
 
     private static final long REFUSAL_BACKOFF_NANOS = Timestamps.SECOND;
+    /** A standby link that has not been answered for this long may itself have been cut off. */
+    private static final long STANDBY_TIMEOUT_NANOS = 500 * Timestamps.MILLISECOND;
+
     private static final long REOPEN_DELAY_NANOS = 100 * Timestamps.MILLISECOND;
     private static final long UNUSED_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
 
@@ -39,11 +42,11 @@ final class Dialer {
     private boolean standbyAnswered;
     private long lastUseTime;
 
-    Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass) {
+    Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass, @Nullable String relayRegion) {
         this.messenger = messenger;
         this.nodeName = nodeName;
         this.trafficClass = trafficClass;
-        connector = new Connector(messenger, nodeName, trafficClass, this::createLink, this::onRefusal);
+        connector = new Connector(messenger, nodeName, trafficClass, relayRegion, this::createLink, this::onRefusal);
     }
 
     Session addSession(Service service, SessionHandler handler) {
@@ -98,10 +101,14 @@ final class Dialer {
             }
             return link != null;
         }
-        boolean isBroken = link == null || (trafficClass == TrafficClass.LIVE && link.isStalled());
+        boolean isBroken = isBroken();
         if (link != null && standbyLink != null) {
             checkStandby(link, standbyLink, isBroken);
-        } else if (isBroken || (link != null && link.isRelayed())) {
+        }
+        boolean awaitsStandby =
+                standbyLink != null && (!isBroken || standbyLink.getSilenceNanos() < STANDBY_TIMEOUT_NANOS);
+        isBroken = isBroken();
+        if (!awaitsStandby && (isBroken || (link != null && link.isRelayed()))) {
             connector.connectDirectly(now, !isBroken);
             if (isBroken && sessions.stream().anyMatch(Dialer::canUseRelay)) {
                 connector.connectThroughRelay(now);
@@ -111,6 +118,10 @@ final class Dialer {
         }
         openPendingSessions(now);
         return true;
+    }
+
+    private boolean isBroken() {
+        return link == null || (trafficClass == TrafficClass.LIVE && link.isStalled());
     }
 
     /** After the answer, the current link gets one more tick, in case the node has just resumed from a pause. */
@@ -126,7 +137,7 @@ final class Dialer {
         }
     }
 
-    private Link createLink(Transport.Connection connection) {
+    private Link createLink(Transport.Connection connection, boolean followsOutage) {
         connection.send(messenger.createHandshake(trafficClass).encode());
         Link newLink = new Link(messenger, connection, nodeName, Principal.ofNode(nodeName), trafficClass, this);
         messenger.addLink(newLink);
@@ -137,9 +148,12 @@ final class Dialer {
         } else if (standbyLink == null) {
             standbyLink = newLink;
         } else {
-            // A direct attempt has connected after a tunnel.
-            standbyLink.close("a direct connection replaces it");
+            standbyLink.close("a newer connection replaces it");
             standbyLink = newLink;
+        }
+        if (followsOutage && link != null && isBroken()) {
+            link.close("its path was down");
+            openPendingSessions(Long.MAX_VALUE);
         }
         return newLink;
     }

@@ -34,6 +34,9 @@ final class Link {
 
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
 
+    /** The round trip of a long relayed path. */
+    private static final long FIRST_FRAME_STALL_NANOS = 600 * Timestamps.MILLISECOND;
+
     private final SessionMessenger messenger;
     private final Transport.Connection connection;
     private final String peerName;
@@ -101,9 +104,11 @@ final class Link {
     /** On the connecting side of a LIVE link, returns whether heartbeats or acknowledgements are overdue. */
     boolean isStalled() {
         long roundTripNanos = peerClock.getRoundTripNanos();
-        return hasReceivedFrame
-                && (silentTickCount > SessionMessenger.toTicks(STALL_NANOS)
-                        || unacknowledgedTickCount > SessionMessenger.toTicks(STALL_NANOS + roundTripNanos));
+        if (!hasReceivedFrame) {
+            return silentTickCount > SessionMessenger.toTicks(FIRST_FRAME_STALL_NANOS);
+        }
+        return silentTickCount > SessionMessenger.toTicks(STALL_NANOS)
+                || unacknowledgedTickCount > SessionMessenger.toTicks(STALL_NANOS + roundTripNanos);
     }
 
     void openSession(MultiplexedSession session) {

@@ -10,6 +10,9 @@ public interface Messenger {
      */
     Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler);
 
+    /** Returns a LIVE session like {@link #connect} that always passes through a node of {@code relayRegion}. */
+    Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler);
+
     /** Accepts sessions of a service. An accepted session is open when {@code acceptor} gets it. */
     void listen(Service service, Function<Session, SessionHandler> acceptor);
 

@@ -1,6 +1,7 @@
 package org.australis.protocol.session;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,13 @@ final class RelaySelector {
         route.nextProbeTime = now + (MIN_PROBE_INTERVAL_NANOS << doublingCount);
         List<String> candidates = listCandidates(targetName);
         return candidates.isEmpty() ? null : candidates.get(route.probeCount++ % candidates.size());
+    }
+
+    /** Returns a node of {@code region} that is known to be reachable, or else a random one. */
+    String selectRelay(String region) {
+        List<String> nodeNames = new ArrayList<>(nodesByRegion.getOrDefault(region, List.of()));
+        Collections.shuffle(nodeNames, random);
+        return nodeNames.stream().filter(directlyResponsive).findFirst().orElse(nodeNames.getFirst());
     }
 
     /** Records that the target was reached through {@code relayName}, or directly if that is null. */

@@ -27,7 +27,10 @@ public final class SessionMessenger implements Messenger {
 
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
-    private record DialerKey(String nodeName, TrafficClass trafficClass) {}
+    private record DialerKey(
+            String nodeName,
+            TrafficClass trafficClass,
+            @Nullable String relayRegion) {}
 
     private final String name;
     private final ClusterConfig config;
@@ -73,9 +76,12 @@ public final class SessionMessenger implements Messenger {
 
     @Override
     public Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler) {
-        scheduleTick();
-        return dialers.computeIfAbsent(
-                        new DialerKey(nodeName, trafficClass), key -> new Dialer(this, nodeName, trafficClass))
+        return getDialer(new DialerKey(nodeName, trafficClass, null)).addSession(service, handler);
+    }
+
+    @Override
+    public Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler) {
+        return getDialer(new DialerKey(nodeName, TrafficClass.LIVE, relayRegion))
                 .addSession(service, handler);
     }
 
@@ -168,6 +174,12 @@ public final class SessionMessenger implements Messenger {
             getScheduler().execute(this::flushLinks);
         }
         linksToFlush.add(link);
+    }
+
+    private Dialer getDialer(DialerKey key) {
+        scheduleTick();
+        return dialers.computeIfAbsent(
+                key, _ -> new Dialer(this, key.nodeName(), key.trafficClass(), key.relayRegion()));
     }
 
     private boolean hasRecentFrame(String nodeName, boolean includeRelayed) {

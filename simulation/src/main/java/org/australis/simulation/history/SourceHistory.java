@@ -21,6 +21,7 @@ public final class SourceHistory {
     private final InputData input;
     private final Reference reference;
     private final Map<String, SourceSender> senders = new LinkedHashMap<>();
+    private final BitSet idleTicks = new BitSet();
     private final BitSet suspendedTicks = new BitSet();
     private final BitSet acknowledgedEventTicks = new BitSet();
     private final List<String> refusals = new ArrayList<>();
@@ -71,6 +72,11 @@ public final class SourceHistory {
         return firstTick <= tick && !suspendedTicks.get(tick);
     }
 
+    /** Returns whether the source sent only heartbeats in a tick, for streams that may have been active. */
+    public boolean isIdle(int tick) {
+        return idleTicks.get(tick);
+    }
+
     /** Notes that the process is down. Its input accumulates until {@link #restart}. */
     public void recordCrash() {
         senders.clear();
@@ -98,6 +104,7 @@ public final class SourceHistory {
 
     /** Sends a tick. The last one also closes the streams. */
     public void sendTick(int tick, boolean last) {
+        idleTicks.set(tick, tick + 2, isAwaitedWhileSuspended());
         suspendedTicks.set(tick, tick + 2, suspended);
         if (InputData.getTickStart(tick) < start || (suspended && !(last && awaited))) {
             return;

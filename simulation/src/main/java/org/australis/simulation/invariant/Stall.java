@@ -206,12 +206,15 @@ final class Stall implements Invariant {
         private Supply findScanSupply(String table) {
             Supply supply = Supply.NO_INPUTS;
             for (int site = 0; site < history.sources().size(); site++) {
-                if (history.isSending(site, tick)
+                boolean isSending = history.isSending(site, tick);
+                if ((isSending || history.sources().get(site).isIdle(tick))
                         && InputData.listTables(site).contains(table)
                         && subscriber.getQuery().template().readsSite(site)) {
                     String source = Topology.getSourceName(site);
                     supply = supply.combine(
-                            isAvailable(source) ? new Supply(true, Set.of()) : new Supply(false, Set.of(source)));
+                            isAvailable(source)
+                                    ? new Supply(true, Set.of())
+                                    : new Supply(false, isSending ? Set.of(source) : Set.of()));
                 }
             }
             return supply;

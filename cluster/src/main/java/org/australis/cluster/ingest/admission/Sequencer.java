@@ -81,11 +81,14 @@ public final class Sequencer {
                 .mapToObj(store.getLogged()::getStream)
                 .toList();
         // Outside these times neither side has rows, so a long empty overlap costs no reading.
-        long firstRowTime = segment.firstRowTime();
-        long rowsEnd = segment.rowsEnd();
+        boolean hasRows = segment.mayHaveRowsIn(overlap.from(), overlap.to());
+        long firstRowTime = hasRows ? segment.firstRowTime() : Timestamps.END;
+        long rowsEnd = hasRows ? segment.rowsEnd() : Timestamps.BEGINNING;
         for (StreamProgress stream : streams) {
-            firstRowTime = Math.min(firstRowTime, stream.getFirstRowTime());
-            rowsEnd = Math.max(rowsEnd, stream.getRowsEnd());
+            if (stream.getFirstRowTime() < overlap.to() && stream.getRowsEnd() > overlap.from()) {
+                firstRowTime = Math.min(firstRowTime, stream.getFirstRowTime());
+                rowsEnd = Math.max(rowsEnd, stream.getRowsEnd());
+            }
         }
         StreamSpan part = new StreamSpan(
                 overlap.streams(), Math.max(overlap.from(), firstRowTime), Math.min(overlap.to(), rowsEnd));

@@ -279,6 +279,11 @@ public final class MemberView implements PartitionView {
         }
 
         @Override
+        public boolean isPaused() {
+            return store.getCommitted().getStream(index).getState() == StreamState.PAUSED;
+        }
+
+        @Override
         public boolean isSourceResponsive() {
             return store.getCommitted().getStream(index).getState() != StreamState.ACTIVE
                     || clock.monotonicNanos() < activityExpiryNanos;
