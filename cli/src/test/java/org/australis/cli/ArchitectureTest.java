@@ -69,7 +69,7 @@ class ArchitectureTest {
             server     : core protocol runtime client cluster server
             connectors : core engine sql protocol runtime client connectors
             lab        : core engine sql protocol runtime client lab
-            cli        : core engine sql protocol runtime client server connectors lab cli
+            cli        : core engine sql protocol runtime client server connectors lab simulation cli
             """)
     void dependenciesPointDownward(String module, String allowedModules) {
         List<String> allowed = List.of(allowedModules.split(" "));

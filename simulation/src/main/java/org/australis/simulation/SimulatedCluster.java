@@ -1,6 +1,5 @@
 package org.australis.simulation;
 
-import org.australis.core.AustralisException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -16,6 +15,7 @@ import org.australis.cluster.ingest.IngestService;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
@@ -136,7 +136,11 @@ public final class SimulatedCluster {
 
     /** A handler may let the error of a full disk or a corrupted file reset its session. */
     private void reportFailure(String nodeName, Throwable failure) {
-if (world.getProcess(nodeName).getDisk().isCorrupted() && failure instanceof AustralisException && String.valueOf(failure.getMessage()).contains("corrupt record")) {return;}
+        if (world.getProcess(nodeName).getDisk().isCorrupted()
+                && failure instanceof AustralisException
+                && String.valueOf(failure.getMessage()).contains("corrupt record")) {
+            return;
+        }
         if (!expectedFailures.test(failure)
                 && !(failure instanceof UncheckedIOException
                         && world.getProcess(nodeName).getDisk().isLimited())) {

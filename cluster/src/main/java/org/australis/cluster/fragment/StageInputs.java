@@ -33,7 +33,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     /** More slow inputs than this show a general overload, which further scans would deepen. */
     private static final int MAX_HEDGED_SLOW_COUNT = 2;
 
-private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
+    private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
 
     /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
     private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
@@ -170,7 +170,8 @@ private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECO
     }
 
     /** Returns the unreachable input if no input can arrive; otherwise an empty list. Null means not yet known. */
-@Nullable List<MissingInput> findStallCause() {boolean isKnown = true;
+    @Nullable
+    List<MissingInput> findStallCause() {
         boolean isKnown = true;
         List<MissingInput> causes = new ArrayList<>(emptyScans);
         for (InputChannel channel : channels) {

@@ -63,7 +63,7 @@ public final class FeedReceiver {
     private final Mode mode;
     private final Listener listener;
     private final BacklogFetcher fetcher;
-private final RelayedRoutes relayedRoutes;
+    private final RelayedRoutes relayedRoutes;
     private final LagProbe lagProbe = new LagProbe();
     private final StallDetector stallDetector = new StallDetector();
     private final RejectedVersions rejectedVersions = new RejectedVersions();
@@ -108,8 +108,10 @@ private final RelayedRoutes relayedRoutes;
                 count = Math.max(count, nodeNames.indexOf(upstream.getNodeName()) + 1);
             }
             subscribeToFirst(count);
-            relayedRoutes.setReplicas(nodeNames);
-            updateRelays();
+            if (usesRelays) {
+                relayedRoutes.setReplicas(nodeNames);
+                updateRelays();
+            }
         }
     }
 
@@ -203,7 +205,7 @@ private final RelayedRoutes relayedRoutes;
         closed = true;
         fetcher.close();
         subscribeToFirst(0);
-        relayedRoutes.setEnabled(false);
+        relayedRoutes.close();
     }
 
     FeedId getFeedId() {
@@ -269,13 +271,22 @@ private final RelayedRoutes relayedRoutes;
     }
 
     private void updateRelays() {
+        if (!usesRelays) {
+            return;
+        }
         boolean anyProducing = false;
         boolean anySilent = false;
         for (Upstream upstream : upstreams) {
             anyProducing |= upstream.isProducing(HEDGE_SILENCE_NANOS);
             anySilent |= !upstream.isConnecting() && !upstream.isResponsive(HEDGE_SILENCE_NANOS);
         }
-        relayedRoutes.setEnabled(usesRelays && (mode == Mode.ALL_REPLICAS || (anySilent && !anyProducing)));
+        if (mode == Mode.ALL_REPLICAS) {
+            relayedRoutes.openAllRoutes();
+        } else if (anySilent && !anyProducing) {
+            relayedRoutes.openUsableRoutes();
+        } else {
+            relayedRoutes.close();
+        }
     }
 
     private void updateFeed(Segment segment, Supplier<List<Span>> update, long originNanos, boolean isLive) {

@@ -3,7 +3,9 @@ package org.australis.protocol.exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Subscriptions to a producer through third regions. The session layer needs seconds to replace a failed link with a
@@ -11,16 +13,37 @@ import org.australis.protocol.Endpoint;
  */
 final class RelayedRoutes {
     private static final int MAX_ROUTE_COUNT = 3;
+    private static final long INITIAL_SEARCH_NANOS = 2 * Timestamps.SECOND;
+
+    /** Links that heal together reconnect within this time of each other. */
+    private static final long HEALING_SPREAD_NANOS = 500 * Timestamps.MILLISECOND;
 
     private final FeedReceiver receiver;
     private final Endpoint endpoint;
-    private final List<Upstream> upstreams = new ArrayList<>();
     private List<String> targetNames = List.of();
-    private boolean enabled;
+    private final List<Route> routes = new ArrayList<>();
+    private long lastUnneededNanos;
+
+    private static final class Route {
+        final String region;
+        final List<String> relayNames;
+        final String targetName;
+        long lastSilenceNanos;
+
+        @Nullable
+        Upstream upstream;
+
+        Route(String region, List<String> relayNames, String targetName) {
+            this.region = region;
+            this.relayNames = relayNames;
+            this.targetName = targetName;
+        }
+    }
 
     RelayedRoutes(FeedReceiver receiver, Endpoint endpoint) {
         this.receiver = receiver;
         this.endpoint = endpoint;
+        lastUnneededNanos = endpoint.monotonicNanos();
     }
 
     /** The routes lead to those of {@code replicaNames} that are in the region of the first. */
@@ -29,26 +52,48 @@ final class RelayedRoutes {
                 .filter(name -> getRegion(name).equals(getRegion(replicaNames.getFirst())))
                 .sorted()
                 .toList();
-        if (!names.equals(targetNames)) {
-            boolean wasEnabled = enabled;
-            setEnabled(false);
+        if (!names.isEmpty() && !names.equals(targetNames)) {
+            close();
+            routes.clear();
             targetNames = names;
-            setEnabled(wasEnabled);
+            for (String region : listRelayRegions(getRegion(names.getFirst()))) {
+                routes.add(new Route(
+                        region, endpoint.config().listNodeNames(region), names.get(routes.size() % names.size())));
+            }
         }
     }
 
-    void setEnabled(boolean isEnabled) {
-        if (isEnabled == enabled) {
-            return;
-        }
-        enabled = isEnabled;
-        upstreams.forEach(Upstream::close);
-        upstreams.clear();
-        if (isEnabled && !targetNames.isEmpty()) {
-            for (String region : listRelayRegions(getRegion(targetNames.getFirst()))) {
-                upstreams.add(new Upstream(
-                        receiver, endpoint, targetNames.get(upstreams.size() % targetNames.size()), region));
+    void openAllRoutes() {
+        routes.forEach(route -> setOpen(route, true));
+    }
+
+    /** Tries every route at first. Later it tries only those whose region answers, so that a full split costs nothing. */
+    void openUsableRoutes() {
+        long now = endpoint.monotonicNanos();
+        for (Route route : routes) {
+            if (route.relayNames.stream().noneMatch(endpoint.messenger()::isResponsive)) {
+                route.lastSilenceNanos = now;
             }
+            setOpen(
+                    route,
+                    now - lastUnneededNanos < INITIAL_SEARCH_NANOS
+                            || now - route.lastSilenceNanos > HEALING_SPREAD_NANOS);
+        }
+    }
+
+    void close() {
+        lastUnneededNanos = endpoint.monotonicNanos();
+        for (Route route : routes) {
+            setOpen(route, false);
+        }
+    }
+
+    private void setOpen(Route route, boolean isOpen) {
+        if (isOpen && route.upstream == null) {
+            route.upstream = new Upstream(receiver, endpoint, route.targetName, route.region);
+        } else if (!isOpen && route.upstream != null) {
+            route.upstream.close();
+            route.upstream = null;
         }
     }
 

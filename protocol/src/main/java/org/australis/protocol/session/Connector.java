@@ -18,7 +18,9 @@ final class Connector {
     private static final long ATTEMPT_INTERVAL_NANOS = 240 * Timestamps.MILLISECOND;
 
     private static final long RELAYED_ATTEMPT_INTERVAL_NANOS = Timestamps.SECOND;
-    private static final long ATTEMPT_TIMEOUT_NANOS = 1500 * Timestamps.MILLISECOND;
+
+    /** Ends an attempt before its SYN is retransmitted, so that few attempts complete at once after healing. */
+    private static final long ATTEMPT_TIMEOUT_NANOS = 900 * Timestamps.MILLISECOND;
     /** One attempt is kept this long, so that a very slow link still connects. */
     private static final long OLDEST_ATTEMPT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
 

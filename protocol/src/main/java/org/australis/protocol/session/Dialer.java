@@ -23,8 +23,6 @@ final class Dialer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Dialer.class);
 
     private static final long REFUSAL_BACKOFF_NANOS = Timestamps.SECOND;
-    /** A standby link that has not been answered for this long may itself have been cut off. */
-    private static final long STANDBY_TIMEOUT_NANOS = 500 * Timestamps.MILLISECOND;
 
     private static final long REOPEN_DELAY_NANOS = 100 * Timestamps.MILLISECOND;
     private static final long UNUSED_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
@@ -104,11 +102,7 @@ final class Dialer {
         boolean isBroken = isBroken();
         if (link != null && standbyLink != null) {
             checkStandby(link, standbyLink, isBroken);
-        }
-        boolean awaitsStandby =
-                standbyLink != null && (!isBroken || standbyLink.getSilenceNanos() < STANDBY_TIMEOUT_NANOS);
-        isBroken = isBroken();
-        if (!awaitsStandby && (isBroken || (link != null && link.isRelayed()))) {
+        } else if (isBroken || (link != null && link.isRelayed())) {
             connector.connectDirectly(now, !isBroken);
             if (isBroken && sessions.stream().anyMatch(Dialer::canUseRelay)) {
                 connector.connectThroughRelay(now);
