@@ -40,4 +40,4 @@ The first test of the budget expected 178 ms at every hop. It is 153 ms where bo
 | Swap the replica in one step | The returning node deletes its copy, which is the last one if the survivor was erased meanwhile. |
 | Add a replica, and evict the old one when the new one has caught up | Chosen. Removing the extra replica has the same condition, since by then it may hold the last copy. |
 
-A replacement stays in the region, so the deadlines stay valid. The replicas of a destroyed region are not replaced.
+A replacement stays in the region, so the deadlines stay valid. [Lost regions](lost-regions.md) are the exception.
