@@ -1,11 +1,15 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.Scenarios.getNode;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.australis.client.admin.AdminClient;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.cluster.metadata.DisplacementEntry;
 import org.australis.cluster.metadata.QueryEntry;
@@ -93,6 +97,36 @@ class RegionLifecycleTest {
                 .hasSize(4 * secondCount - firstSecond)
                 .doesNotHaveDuplicates()
                 .isEqualTo(laterReader.getStableRows());
+    }
+
+    /** The split comes just late enough for the statement to succeed, so r1 has its fence but not the new catalog. */
+    @Test
+    void replicaThatKeepsItsInputButMissesANewRegionStopsAtTheFence() {
+        for (long delayNanos = 0; delayNanos < SECOND; delayNanos += 30 * MILLISECOND) {
+            ScriptedCluster script = new ScriptedCluster(4, new Topology(5, 2, 1));
+            script.createStream(ScriptedCluster.READINGS, 1);
+            RecordReader reader =
+                    script.createQuery("stream_ids", "regions = 'r1,r4'", "SELECT stream_id FROM readings");
+            script.commitSegment(1, 0, 10);
+            String remoteMember =
+                    script.cluster.listMembers(ScriptedCluster.READINGS, "r1").getLast();
+            AdminClient admin = new AdminClient(script.startSource(ScriptedCluster.READINGS, 4));
+            script.world.schedule(delayNanos, () -> script.world.getNetwork().isolate("r1", remoteMember));
+            CompletableFuture<?> creation = admin.executeSql("CREATE STREAM '4' INTO readings WITH (region = 'r4')");
+            script.world.runFor(10 * SECOND);
+            if (creation.state() == Future.State.SUCCESS) {
+                script.commitSegment(1, 10, 20, new ScriptedCluster.Reading(16, 0));
+                script.world.runFor(10 * SECOND);
+                assertThat(reader.getStableRows()).isEmpty();
+                assertThat(reader.getTentativeRows()).hasSize(1);
+                script.world.getNetwork().heal();
+                script.commitSegment(4, 0, 20, new ScriptedCluster.Reading(15, 0));
+                script.waitUntilStable(reader, 20);
+                assertThat(reader.formatStableValues()).containsExactly("[4]", "[1]");
+                return;
+            }
+        }
+        throw new AssertionError("CREATE STREAM did not succeed with any delay of the split");
     }
 
     private static void scheduleSeconds(ScriptedCluster script, int stream, long fromSecond, long toSecond) {

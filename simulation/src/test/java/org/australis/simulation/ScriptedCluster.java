@@ -62,8 +62,13 @@ final class ScriptedCluster {
 
     void createStream(String table, int stream) {
         cluster.executeSql("CREATE STREAM '" + stream + "' INTO " + table + " WITH (region = 'r" + stream + "')");
+        startSource(table, stream);
+    }
+
+    Endpoint startSource(String table, int stream) {
         Endpoint endpoint = cluster.createClient(Topology.getSourceName(stream), "r" + stream);
         sources.put(stream, new Source(table, new SourceSender(endpoint, table)));
+        return endpoint;
     }
 
     /** Creates a query, and subscribes to it from a process in r1 that has the query's name. */

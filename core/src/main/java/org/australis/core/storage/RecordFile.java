@@ -10,8 +10,8 @@ import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only file of checksummed records. The header is the format's magic and int32 version. A record is an
- * int32 length, the CRC32C of the length and payload, and the payload.
+ * An append-only file of checksummed records. The header is the format's magic, its uint16 version and a 16-bit checksum
+ * of the version. A record is an int32 length, the CRC32C of the length and payload, and the payload.
  */
 public final class RecordFile {
     public static final int HEADER_BYTES = 8;
@@ -33,7 +33,7 @@ public final class RecordFile {
     /**
      * Opens or creates a file. Call {@link #recover} before appending to an existing one.
      *
-     * @throws AustralisException CORRUPT if the magic differs or the header is torn, or INVALID if the version does
+     * @throws AustralisException CORRUPT if the magic differs or the header is damaged, or INVALID if the version does
      */
     public static RecordFile open(Storage storage, String path, FileFormat format) {
         Storage.File file = storage.open(path);
@@ -41,7 +41,7 @@ public final class RecordFile {
         if (file.size() < HEADER_BYTES) {
             WireWriter header = new WireWriter(HEADER_BYTES);
             header.writeRaw(magic, 0, magic.length);
-            header.writeInt(format.version());
+            header.writeInt(encodeVersion(format.version()));
             file.truncate(0);
             file.append(header.array(), 0, header.size());
             return new RecordFile(path, file);
@@ -51,16 +51,15 @@ public final class RecordFile {
             file.close();
             throw AustralisException.corrupt(path + " does not begin with the magic " + format.magic());
         }
-        int version = header.readInt();
-        if (version == 0) {
-            // A power loss can leave zeros after any prefix of a new file.
-            file.close();
-            throw AustralisException.corrupt(path + " has a torn header");
-        }
+        int encodedVersion = header.readInt();
+        int version = encodedVersion & 0xFFFF;
         if (version != format.version()) {
             file.close();
-            throw AustralisException.invalid(
-                    path + " has format version " + version + "; expected " + format.version());
+            // A damaged file is replaced from a peer, but one that another release has written must be kept.
+            throw encodedVersion == encodeVersion(version)
+                    ? AustralisException.invalid(
+                            path + " has format version " + version + "; expected " + format.version())
+                    : AustralisException.corrupt(path + " has a torn or damaged header");
         }
         return new RecordFile(path, file);
     }
@@ -134,6 +133,12 @@ public final class RecordFile {
         }
         byte[] payload = readRange(file, position + RECORD_OVERHEAD_BYTES, length);
         return reader.readInt() == computeChecksum(header, payload, length) ? payload : null;
+    }
+
+    private static int encodeVersion(int version) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(new byte[] {(byte) version, (byte) (version >> Byte.SIZE)});
+        return version | (int) checksum.getValue() << Short.SIZE;
     }
 
     private static byte[] readRange(Storage.File file, long position, int length) {
