@@ -7,5 +7,10 @@ import picocli.CommandLine.Command;
         name = "bench",
         description = "Run a benchmark.",
         footer = "%nIn a checkout, './australis bench peers' compares Australis with other engines.",
-        subcommands = {BenchSkyWatchCommand.class, BenchOracleCommand.class, BenchFaultsCommand.class, BenchDurabilityCommand.class})
+        subcommands = {
+            BenchSkyWatchCommand.class,
+            BenchOracleCommand.class,
+            BenchFaultsCommand.class,
+            BenchDurabilityCommand.class
+        })
 final class BenchCommand {}

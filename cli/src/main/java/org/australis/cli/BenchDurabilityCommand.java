@@ -28,7 +28,11 @@ final class BenchDurabilityCommand {
         @Spec
         CommandSpec spec = CommandSpec.create();
 
-        @Option(names = "--ledger", paramLabel = "FILE", required = true, description = "The list of confirmed segments.")
+        @Option(
+                names = "--ledger",
+                paramLabel = "FILE",
+                required = true,
+                description = "The list of confirmed segments.")
         Path ledger = Path.of("");
 
         @Option(names = "--table", paramLabel = "NAME", description = "One per load. Default: durability.")
@@ -63,9 +67,11 @@ final class BenchDurabilityCommand {
             }
             ClusterConfig config = cluster.getDirectory().readConfig();
             try (AustralisClient client = cluster.connect("source")) {
-                DurabilityLoad load = new DurabilityLoad(client, table, ledger, spec.commandLine().getErr()::println);
+                DurabilityLoad load = new DurabilityLoad(
+                        client, table, ledger, spec.commandLine().getErr()::println);
                 load.createObjects(
-                        Objects.requireNonNullElse(cluster.region, config.listRegions().getFirst()),
+                        Objects.requireNonNullElse(
+                                cluster.region, config.listRegions().getFirst()),
                         Math.min(2, config.nodes().size()));
                 load.sendRows(spoolDirectory, rate, duration);
             }

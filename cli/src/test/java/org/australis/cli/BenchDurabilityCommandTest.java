@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Stream;
-import org.australis.testkit.LoopbackPorts;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.Directories;
 import org.australis.server.NodeServer;
+import org.australis.testkit.LoopbackPorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,12 +41,20 @@ class BenchDurabilityCommandTest {
     }
 
     private void runLoad(String spool, String duration) {
-        runStep("load", "--spool", directory.resolve(spool), "--duration", duration).assertSuccess();
+        runStep("load", "--spool", directory.resolve(spool), "--duration", duration)
+                .assertSuccess();
     }
 
     private CommandResult runStep(String step, Object... arguments) {
         return CommandResult.runCommand(Stream.concat(
-                        Stream.of("bench", "durability", step, "--cluster", directory, "--ledger", directory.resolve("ledger")),
+                        Stream.of(
+                                "bench",
+                                "durability",
+                                step,
+                                "--cluster",
+                                directory,
+                                "--ledger",
+                                directory.resolve("ledger")),
                         Arrays.stream(arguments))
                 .toArray());
     }

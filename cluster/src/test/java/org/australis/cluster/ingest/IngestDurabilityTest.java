@@ -83,6 +83,27 @@ class IngestDurabilityTest {
         verifyRows(rows, SECOND);
     }
 
+    /** models/ingest.pml shows how two such commits lose acknowledged rows. */
+    @Test
+    void newTermDoesNotCommitOnAnAcknowledgementFromBeforeTheLastPromise() {
+        TestSite site = cluster.startSite();
+        SimulatedProcess earlyBackup = cluster.getMember(1);
+        SimulatedProcess lateBackup = cluster.getMember(2);
+        lateBackup.pause();
+        earlyBackup.restart();
+        world.runFor(600 * MILLISECOND);
+        long acknowledgedBoundary = site.getAcknowledgedBoundary();
+
+        earlyBackup.powerOff();
+        earlyBackup.eraseDisk();
+        lateBackup.resume();
+        world.runFor(500 * MILLISECOND);
+
+        assertThat(site.getAcknowledgedBoundary()).isEqualTo(acknowledgedBoundary);
+        earlyBackup.restart();
+        site.finishAndVerify();
+    }
+
     @Test
     void remoteMemberSeedsANewSetWhenTheHomeNodesAreDestroyed() {
         TestSite site = cluster.startSite();

@@ -51,8 +51,10 @@ public final class DurabilityLoad {
         if (hasQuery(query)) {
             return;
         }
-        client.executeSql("CREATE TABLE " + table + " (ts TIMESTAMP(9) NOT NULL, a BIGINT, b BIGINT, c BIGINT, d BIGINT);"
-                + " CREATE STREAM '" + STREAM + "' INTO " + table + " WITH (region = '" + region.replace("'", "''") + "');"
+        client.executeSql("CREATE TABLE " + table
+                + " (ts TIMESTAMP(9) NOT NULL, a BIGINT, b BIGINT, c BIGINT, d BIGINT);"
+                + " CREATE STREAM '" + STREAM + "' INTO " + table + " WITH (region = '" + region.replace("'", "''")
+                + "');"
                 + " CREATE QUERY " + query + " WITH (replicas = " + replicaCount + ") AS SELECT * FROM " + table);
     }
 
@@ -117,7 +119,8 @@ public final class DurabilityLoad {
                 if (exception.code() == AustralisException.Code.NOT_FOUND) {
                     return false;
                 }
-                if (exception.code() != AustralisException.Code.UNAVAILABLE || Thread.currentThread().isInterrupted()) {
+                if (exception.code() != AustralisException.Code.UNAVAILABLE
+                        || Thread.currentThread().isInterrupted()) {
                     throw exception;
                 }
                 messages.accept(exception.getMessage() + "; retrying");

@@ -76,7 +76,9 @@ public final class DurabilityReport {
     }
 
     private List<Ledger.Entry> listMismatches() {
-        return entries.stream().filter(entry -> !entry.summary().equals(getRecordedSummary(entry))).toList();
+        return entries.stream()
+                .filter(entry -> !entry.summary().equals(getRecordedSummary(entry)))
+                .toList();
     }
 
     private SegmentSummary getRecordedSummary(Ledger.Entry entry) {
@@ -90,7 +92,9 @@ public final class DurabilityReport {
             repeatedRowCount += time <= latestTime ? 1 : 0;
             latestTime = Math.max(latestTime, time);
             long index = time / DurabilityLoad.SEGMENT_NANOS;
-            recordedSegments.put(index, recordedSegments.getOrDefault(index, SegmentSummary.EMPTY).addRow(rows, row));
+            recordedSegments.put(
+                    index,
+                    recordedSegments.getOrDefault(index, SegmentSummary.EMPTY).addRow(rows, row));
         }
         recordedRowCount += rows.rowCount();
     }

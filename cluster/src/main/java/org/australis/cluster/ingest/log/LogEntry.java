@@ -33,7 +33,7 @@ public sealed interface LogEntry {
         };
     }
 
-    /** The first entry of each term. Committing it commits all that the primary adopted. */
+    /** The first entry of each term. The primary repeats it once every backup has promised the term. */
     record TermStart(Term term) implements LogEntry {
         @Override
         public void write(WireWriter writer) {

@@ -45,6 +45,11 @@ final class BackupLink {
         bulkSession = new PeerSession(replica, name, TrafficClass.BULK, new BulkHandler());
     }
 
+    /** Returns whether a process of the backup has promised the term. No other process can acknowledge in it. */
+    boolean hasFollowed() {
+        return incarnation != null;
+    }
+
     /** Returns the last index that the backup has acknowledged in the current round, or 0. */
     long getAcknowledgedIndex() {
         return acknowledgedIndex;
@@ -121,6 +126,7 @@ final class BackupLink {
         nextIndex = follow.lastIndex() + 1;
         announceCommit();
         sendBacklog();
+        progressListener.run();
     }
 
     private void handleAcknowledge(long index) {

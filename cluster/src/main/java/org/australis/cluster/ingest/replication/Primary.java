@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.replication;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -11,19 +12,26 @@ import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The role that orders entries, for one term. */
 public final class Primary {
+    private static final Logger LOG = LoggerFactory.getLogger(Primary.class);
+
     private record CommitWaiter(long index, CompletableFuture<Boolean> future) {}
 
     private final Replica replica;
     private final Term term;
-    private final long termStartIndex;
     private final List<BackupLink> backups = new ArrayList<>();
     private final Deque<CommitWaiter> commitWaiters = new ArrayDeque<>();
     private final Runnable commitTask = this::advanceCommit;
+    /** Nothing commits before this entry, which is appended once every backup has promised the term. */
+    private long confirmationIndex = Long.MAX_VALUE;
+
     private boolean closed;
 
     /** Starts a term whose promise is durable. The log must hold every committed entry. */
@@ -33,7 +41,6 @@ public final class Primary {
         boolean firstTermOfEpoch =
                 replica.store.getLogged().getLastPosition().term().epoch() < term.epoch();
         append(new LogEntry.TermStart(term));
-        termStartIndex = replica.store.getLog().getLastIndex();
         List<PartitionEntry.ReplicaSet> predecessors = replica.getEntry().predecessors();
         for (String member : replica.getEntry().members()) {
             if (!member.equals(replica.endpoint.name())) {
@@ -86,7 +93,7 @@ public final class Primary {
 
     /** Returns whether an entry of this term is committed. */
     boolean isEstablished() {
-        return replica.store.getCommitted().getLastIndex() >= termStartIndex;
+        return replica.store.getCommitted().getLastIndex() >= confirmationIndex;
     }
 
     void close() {
@@ -98,7 +105,25 @@ public final class Primary {
         commitWaiters.forEach(waiter -> waiter.future().completeExceptionally(error));
     }
 
+    /**
+     * An acknowledgement of the confirmation shows that the backup held its promise while all others held theirs. Without
+     * that, members that lose their disks in turn can each acknowledge two rival terms. See journal/ingest-model.md.
+     */
+    private void appendConfirmation() {
+        try {
+            append(new LogEntry.TermStart(term));
+            confirmationIndex = replica.store.getLog().getLastIndex();
+        } catch (UncheckedIOException exception) {
+            LOG.warn(
+                    "Cannot confirm term {} of {}: {}", term, replica.getEntry().id(), exception.getMessage());
+            replica.endpoint.scheduler().schedule(Timestamps.SECOND, commitTask);
+        }
+    }
+
     private void advanceCommit() {
+        if (!closed && confirmationIndex == Long.MAX_VALUE && backups.stream().allMatch(BackupLink::hasFollowed)) {
+            appendConfirmation();
+        }
         long index = replica.store.getLog().getSyncedIndex();
         for (BackupLink backup : backups) {
             index = Math.min(index, backup.getAcknowledgedIndex());
@@ -106,7 +131,7 @@ public final class Primary {
         // Entries of earlier terms commit only with one of this term: until then, a log that ends in a later term
         // than theirs would count as more complete without holding them.
         if (closed
-                || index < termStartIndex
+                || index < confirmationIndex
                 || index <= replica.store.getCommitted().getLastIndex()) {
             return;
         }

@@ -130,9 +130,12 @@ public final class PartitionState {
         lastIndex++;
         switch (entry) {
             case LogEntry.Segment segment -> applySegment(segment);
-            case LogEntry.TermStart start ->
-                termStarts = Stream.concat(termStarts.stream(), Stream.of(new LogPosition(start.term(), lastIndex)))
-                        .toList();
+            case LogEntry.TermStart start -> {
+                if (termStarts.isEmpty() || !termStarts.getLast().term().equals(start.term())) {
+                    termStarts = Stream.concat(termStarts.stream(), Stream.of(new LogPosition(start.term(), lastIndex)))
+                            .toList();
+                }
+            }
             case LogEntry.StreamCreation creation ->
                 creation.streams().forEach(definition -> addStream(new StreamProgress(definition)));
             case LogEntry.PauseChange change ->
