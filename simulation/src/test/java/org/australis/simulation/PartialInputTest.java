@@ -9,6 +9,7 @@ import static org.australis.simulation.ScriptedCluster.HOPPING_WINDOWS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.australis.core.time.Span;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.ScriptedCluster.Reading;
@@ -86,6 +87,33 @@ class PartialInputTest {
         script.waitUntilStable(reader, 20);
         assertThat(reader.formatStableValues()).containsExactly("[2]", "[1]");
         assertThat(reader.getTentativeRows()).isEmpty();
+    }
+
+    /** No node reaches both halves, so nothing can be relayed. */
+    @Test
+    void subscriberThatAloneReachesBothHalvesGetsAllTwelveRegions() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(2, 12);
+        RecordReader reader = script.createQuery("stream_ids", "regions = 'r1,r7'", STREAM_IDS);
+        for (int second = 0; second < 25; second++) {
+            if (second == 5) {
+                script.world.getNetwork().split(listProcesses(script, 1, 6), listProcesses(script, 7, 12));
+            }
+            for (int stream = 1; stream <= 12; stream++) {
+                script.sendSecond(stream, second);
+            }
+            script.world.runFor(SECOND);
+            if (second >= 8) {
+                long time = (second - 2) * SECOND;
+                assertThat(Stream.concat(reader.getStableRows().stream(), reader.getTentativeRows().stream())
+                                .filter(row -> row.time() == time))
+                        .as("at %d s", second)
+                        .hasSize(12)
+                        .doesNotHaveDuplicates();
+            }
+        }
+        script.world.getNetwork().heal();
+        script.waitUntilStable(reader, 25);
+        assertThat(reader.getStableRows()).hasSize(12 * 25).doesNotHaveDuplicates();
     }
 
     /** Returns the nodes and sources of a range of regions. */
