@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.engine.aggregate.GroupAggregateOperator;
+import org.australis.engine.aggregate.OrderedOverOperator;
 import org.australis.engine.aggregate.OverOperator;
 import org.australis.engine.aggregate.WindowAggregateOperator;
 import org.australis.engine.join.IntervalJoinOperator;
@@ -21,6 +22,7 @@ import org.australis.engine.session.SessionOperator;
 import org.australis.engine.stateless.CalcOperator;
 import org.australis.engine.stateless.UnionOperator;
 import org.australis.engine.stateless.WindowAssignOperator;
+import org.australis.engine.throttle.ThrottleOperator;
 
 /** Compiles the plan of a fragment into a graph of operators in which equal subtrees occur once. */
 public final class PipelineCompiler {
@@ -90,6 +92,9 @@ public final class PipelineCompiler {
             case PlanNode.Union _ -> UnionOperator::new;
             case PlanNode.WindowAssign assign -> () -> new WindowAssignOperator(assign, queryStart, isOutputRetained);
             case PlanNode.SessionAssign session -> () -> new SessionOperator(session, queryStart);
+            case PlanNode.ClusterAssign cluster -> () -> new SessionOperator(cluster, queryStart);
+            case PlanNode.Throttle throttle -> () -> new ThrottleOperator(throttle, queryStart);
+            case PlanNode.OrderedOver over -> () -> new OrderedOverOperator(over, queryStart);
             case PlanNode.WindowAggregate aggregate -> () -> new WindowAggregateOperator(aggregate, queryStart);
             case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate);
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);

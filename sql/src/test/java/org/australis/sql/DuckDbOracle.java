@@ -25,8 +25,9 @@ import org.australis.core.value.Values;
 
 /** Evaluates streaming SQL in DuckDB, after replacing each window table function by an equivalent subquery. */
 final class DuckDbOracle implements AutoCloseable {
-    private static final Pattern WINDOW_FUNCTION = Pattern.compile("TABLE\\((TUMBLE|HOP|SESSION)\\(TABLE (\\w+)"
-            + "(?: PARTITION BY \\(?([\\w, ]+?)\\)?)?, DESCRIPTOR\\((\\w+)\\), ([^,)]+)(?:, ([^,)]+))?\\)\\)");
+    private static final Pattern WINDOW_FUNCTION =
+            Pattern.compile("TABLE\\((TUMBLE|HOP|CUMULATE|SESSION|THROTTLE)\\(TABLE (\\w+)"
+                    + "(?: PARTITION BY \\(?([\\w, ]+?)\\)?)?, DESCRIPTOR\\((\\w+)\\), ([^,)]+)(?:, ([^,)]+))?\\)\\)");
 
     private final Connection connection;
 
@@ -101,8 +102,20 @@ final class DuckDbOracle implements AutoCloseable {
                                            AS is_first FROM %1$s))
                      WINDOW s AS (PARTITION BY %3$s, session_index))""".formatted(table, time, keys, call.group(5));
         }
+        if (call.group(1).equals("THROTTLE")) {
+            return expandThrottle(table, Objects.requireNonNullElse(call.group(3), "0"), time, call.group(5));
+        }
         String slide = "epoch_us(" + call.group(5) + ")";
         String size = "epoch_us(" + Objects.requireNonNullElse(call.group(6), call.group(5)) + ")";
+        if (call.group(1).equals("CUMULATE")) {
+            return """
+                    (SELECT * EXCLUDE (first_us, size_us), make_timestamp(first_us) AS window_start,
+                            make_timestamp(first_us + size_us) AS window_end,
+                            make_timestamp(first_us + size_us - 1) AS window_time
+                     FROM (SELECT *, epoch_us(%2$s) - (epoch_us(%2$s) %% %4$s + %4$s) %% %4$s AS first_us FROM %1$s),
+                          generate_series(%3$s, %4$s, %3$s) sizes(size_us)
+                     WHERE epoch_us(%2$s) < first_us + size_us)""".formatted(table, time, slide, size);
+        }
         String start =
                 "epoch_us(%1$s) - (epoch_us(%1$s) %% %2$s + %2$s) %% %2$s - window_index * %2$s".formatted(time, slide);
         return """
@@ -110,6 +123,19 @@ final class DuckDbOracle implements AutoCloseable {
                         make_timestamp(%3$s + %4$s - 1) AS window_time
                  FROM %1$s, range(%4$s // %5$s + 1) windows(window_index)
                  WHERE epoch_us(%2$s) < %3$s + %4$s)""".formatted(table, time, start, size, slide);
+    }
+
+    /** Of equal times, the row with the smallest values of all columns is kept. */
+    private static String expandThrottle(String table, String keys, String time, String holdOff) {
+        return """
+                (WITH RECURSIVE keyed AS (SELECT *, %1$s AS whole_row, dense_rank() OVER (ORDER BY %2$s) AS key_id FROM %1$s),
+                   fired(fired_key, fired_time) AS (
+                     SELECT key_id, min(%3$s) FROM keyed GROUP BY key_id
+                     UNION ALL
+                     SELECT key_id, min(%3$s) FROM fired JOIN keyed ON key_id = fired_key AND %3$s >= fired_time + %4$s
+                     GROUP BY key_id)
+                 SELECT keyed.* EXCLUDE (whole_row, key_id) FROM keyed JOIN fired ON key_id = fired_key AND %3$s = fired_time
+                 QUALIFY row_number() OVER (PARTITION BY key_id, %3$s ORDER BY whole_row NULLS LAST) = 1)""".formatted(table, keys, time, holdOff);
     }
 
     private void insertRows(TableDefinition table, Batch rows) throws SQLException {

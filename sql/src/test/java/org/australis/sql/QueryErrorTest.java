@@ -56,7 +56,9 @@ class QueryErrorTest {
             SELECT k FROM a WHERE ^SUM(x) > 1 ==> not allowed here
             SELECT ^SUM(tag) FROM $w GROUP BY window_end ==> must be a number
             SELECT COUNT(*) FROM $w GROUP BY window_end, ^1 ==> cannot contain an aggregate
-            SELECT k FROM $w GROUP BY window_end, ^ROLLUP(k) ==> ROLLUP is unknown or not supported
+            SELECT k FROM $w ^GROUP BY ROLLUP(window_end, k) ==> include window_start and window_end
+            SELECT ^GROUPING(x) FROM $w GROUP BY window_end, ROLLUP(k) ==> must be a key of GROUP BY
+            SELECT k FROM $w GROUP BY window_end, CUBE(k, x, tag, site, beam, ts, ^k + 1) ==> more than 64 grouping sets
             SELECT k FROM a ORDER BY ^x ==> ORDER BY and LIMIT
             SELECT k FROM a UNION ^SELECT k FROM b ==> use UNION ALL
             SELECT k FROM a UNION ALL ^SELECT ts FROM b ==> do not match
@@ -72,16 +74,26 @@ class QueryErrorTest {
             SELECT a.k FROM r LEFT ^JOIN a ON a.k = r.k ==> cannot be the outer side
             ^SELECT k FROM r ==> reference table 'r' has no event time
             SELECT ^SUM(x) OVER (ORDER BY ts) FROM a ==> use RANGE BETWEEN
-            SELECT ^SUM(x) OVER (ORDER BY ts ROWS 2 PRECEDING) FROM a ==> use RANGE BETWEEN
+            SELECT ^SUM(x) OVER (ORDER BY ts ROWS UNBOUNDED PRECEDING) FROM a ==> use RANGE BETWEEN
+            SELECT ^SUM(x) OVER (ORDER BY x ROWS 2 PRECEDING) FROM a ==> must begin with a time column
+            SELECT SUM(x) OVER (ORDER BY ts ROWS ^1.5 PRECEDING) FROM a ==> must be a constant integer
+            SELECT ^SUM(x) OVER (ORDER BY ts ROWS BETWEEN 1 PRECEDING AND 2 PRECEDING) FROM a ==> earlier bound first
+            SELECT ^SUM(x) OVER (ORDER BY ts ROWS 2 PRECEDING EXCLUDE CURRENT ROW) FROM a ==> at 1 PRECEDING
+            SELECT SUM(x) OVER v FROM a WINDOW v AS (^v ORDER BY ts) ==> declare it before
             SELECT ^SUM(x) OVER (ORDER BY ts DESC RANGE INTERVAL '1' DAY PRECEDING) FROM a ==> ascending
-            SELECT ^LAG(x) OVER (ORDER BY ts) FROM a ==> LAG is not supported
-            SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY x) FROM $w ==> supported as a top-N
+            SELECT ^LEAD(x) OVER (ORDER BY ts) FROM a ==> add window_start and window_end
+            SELECT LAG(x, ^k) OVER (ORDER BY ts) FROM a ==> must be a constant integer
+            SELECT ^RANK() OVER (PARTITION BY window_end) FROM $w ==> expected RANK() OVER
             SELECT k FROM a QUALIFY ^ROW_NUMBER() OVER (PARTITION BY k ORDER BY ts) = 1 ==> grow without bound
             SELECT k FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(^k), INTERVAL '1' DAY)) ==> must be a TIMESTAMP
             SELECT k FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), ^INTERVAL '0' DAY)) ==> must be from 1ns
             SELECT k FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), ^5)) ==> must be a constant interval
             SELECT k FROM TABLE(^HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY)) ==> lacks its argument SIZE
-            SELECT k FROM TABLE(^CUMULATE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY)) ==> CUMULATE is not supported
+            SELECT k FROM TABLE(^SLIDE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY)) ==> SLIDE is not supported; use TUMBLE
+            SELECT k FROM TABLE(CUMULATE(TABLE a, DESCRIPTOR(ts), INTERVAL '2' DAY, ^INTERVAL '3' DAY)) ==> such as 4d
+            SELECT k FROM TABLE(CLUSTER(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY, DESCRIPTOR(^tag), 1)) ==> use PARTITION BY
+            SELECT k FROM TABLE(CLUSTER(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY, DESCRIPTOR(x), ^k)) ==> such as 3.5
+            SELECT k FROM TABLE(^CLUSTER(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY, DESCRIPTOR(x), 1)) ==> MAX_DURATION
             WITH s AS (SELECT ts FROM TABLE(SESSION(TABLE a, DESCRIPTOR(ts), INTERVAL '1' DAY))) \
             SELECT 1 FROM TABLE(TUMBLE(TABLE s, DESCRIPTOR(^ts), INTERVAL '1' DAY)) ==> cannot be the time column
             WITH s AS (SELECT b.ts FROM a LEFT JOIN b ON a.ts = b.ts) \

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Verifies each query of oracle-queries.sql. */
+/** Verifies each query of the SQL scripts beside this class. */
 class QueryResultTest {
     private static QueryVerifier verifier;
 
@@ -30,7 +30,11 @@ class QueryResultTest {
     }
 
     static Stream<Named<String>> listQueries() throws IOException {
-        try (InputStream input = QueryResultTest.class.getResourceAsStream("oracle-queries.sql")) {
+        return Stream.concat(readQueries("oracle-queries.sql"), readQueries("window-queries.sql"));
+    }
+
+    private static Stream<Named<String>> readQueries(String fileName) throws IOException {
+        try (InputStream input = QueryResultTest.class.getResourceAsStream(fileName)) {
             return StatementParser.parseScript(new String(input.readAllBytes(), StandardCharsets.UTF_8)).stream()
                     .map(Statement.CreateQuery.class::cast)
                     .map(query -> Named.of(query.name(), query.select().text()));

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
@@ -43,7 +44,12 @@ final class QueryVerifier implements AutoCloseable {
 
     /** Returns the result's row count. */
     int verifyQuery(String select) throws SQLException {
-        List<String> expected = oracle.evaluateQuery(select);
+        return verifyQuery(select, select);
+    }
+
+    /** Compares {@code select} with an equivalent query in DuckDB's dialect, and returns the result's row count. */
+    int verifyQuery(String select, String oracleSelect) throws SQLException {
+        List<String> expected = oracle.evaluateQuery(oracleSelect);
         Set<Long> digests = new HashSet<>();
         Set<Long> startDigests = new HashSet<>();
         long start = TestTables.drawTime(new SplittableRandom(select.hashCode()), 1);
@@ -88,9 +94,13 @@ final class QueryVerifier implements AutoCloseable {
                 .as("from start %d: %s", start, description)
                 .isEqualTo(DuckDbOracle.formatRows(plan.schema(), runFromStart(unlimited, start)));
         List<String> fullRows = DuckDbOracle.formatRows(plan.schema(), fullResult.slice(start, Timestamps.END));
-        if (!description.contains("TUMBLE") && !description.contains("HOP") && !description.contains("SESSION")) {
+        if (plan.stages().stream().anyMatch(stage -> stage.lookback() == Timestamps.END)) {
+            // The start is part of the definition of an operator without a finite lookback.
+            return RowHash.computeDigest(result);
+        }
+        if (Stream.of("TUMBLE", "HOP", "CUMULATE").noneMatch(description::contains)) {
             assertThat(rows).as("from start %d: %s", start, description).isEqualTo(fullRows);
-        } else if (!description.contains("SESSION")) {
+        } else {
             assertThat(new HashSet<>(fullRows).containsAll(rows))
                     .as("from start %d: %s", start, description)
                     .isTrue();

@@ -1,7 +1,5 @@
 package org.australis.engine.aggregate;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
@@ -43,12 +41,10 @@ public final class OverOperator implements Operator {
         long timeLimit = Timestamps.subtract(boundary, node.time().maxOffset());
         Batch batch = pendingRows.removeBefore(timeLimit);
         if (!batch.isEmpty()) {
-            List<Column> columns = new ArrayList<>(Arrays.asList(batch.columns()));
-            columns.addAll(current.aggregateRows(batch));
+            List<Column> results = current.aggregateRows(batch);
             errorCount += current.getErrorCount();
-            long[] resultTimes = new long[batch.rowCount()];
-            Arrays.setAll(resultTimes, row -> batch.times()[row] + node.time().maxOffset());
-            BatchChunks.emitChunks(new Batch(batch.rowCount(), resultTimes, columns.toArray(Column[]::new)), output);
+            BatchChunks.emitChunks(
+                    BatchChunks.extendRows(batch, results, node.time().maxOffset()), output);
         }
         current.expireRowsBefore(Timestamps.subtract(timeLimit, node.preceding()));
         boolean isMostlyExpired =

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Executes {@link PlanNode.WindowAggregate}. Each row is added to one pane. A complete pane is emitted as it is for a
- * tumbling window or the PARTIAL phase, and is sealed into a {@link PaneTree} for a hopping window.
+ * tumbling window or the PARTIAL phase, and is sealed into a {@link PaneTree} for any other window.
  */
 public final class WindowAggregateOperator implements Operator {
     private final PlanNode.WindowAggregate node;
@@ -23,7 +23,7 @@ public final class WindowAggregateOperator implements Operator {
     private final long paneWidth;
     private final TimeBuckets<AggregationTable> openPanes;
     private final PaneTree sealedPanes;
-    /** No window that starts before this time remains to be emitted. */
+    /** No window that starts before this time remains to be emitted. For a cumulative one, its last pane counts. */
     private long minWindowStart;
     /** The group count of the last complete pane, which sizes the next one. */
     private int expectedGroupCount;
@@ -39,7 +39,7 @@ public final class WindowAggregateOperator implements Operator {
         this(
                 node,
                 Aggregation.create(node.input().schema(), node.keys(), node.calls(), node.phase() == Phase.FINAL),
-                node.omitsEarlyWindows() ? queryStart : Timestamps.BEGINNING);
+                findFirstWindowStart(node, queryStart));
     }
 
     private WindowAggregateOperator(PlanNode.WindowAggregate node, Aggregation aggregation, long minWindowStart) {
@@ -63,7 +63,11 @@ public final class WindowAggregateOperator implements Operator {
         long endLimit = Timestamps.subtract(boundary, node.delay());
         openPanes.removeBefore(
                 Timestamps.subtract(endLimit, paneWidth), (start, pane) -> completePane(start, pane, output));
-        emitHoppingWindows(Timestamps.subtract(endLimit, node.size()), output);
+        if (node.cumulative()) {
+            emitCumulativeWindows(endLimit, output);
+        } else {
+            emitHoppingWindows(Timestamps.subtract(endLimit, node.size()), output);
+        }
     }
 
     @Override
@@ -116,7 +120,7 @@ public final class WindowAggregateOperator implements Operator {
         } else if (node.slide() != node.size()) {
             sealedPanes.addPane(start, pane);
         } else if (start >= minWindowStart) {
-            emitWindow(start, pane, output);
+            emitWindow(start, start + node.size(), pane, output);
         }
         expectedGroupCount = pane.getGroupCount();
     }
@@ -135,10 +139,7 @@ public final class WindowAggregateOperator implements Operator {
                 // The pane is in no window: it precedes the query's first one, or the slide exceeds the size.
                 minWindowStart = start;
             } else if (start < startLimit) {
-                AggregationTable window = new AggregationTable(aggregation, lastWindowGroupCount);
-                sealedPanes.mergeSpan(start, start + node.size(), window);
-                emitWindow(start, window, output);
-                lastWindowGroupCount = window.getGroupCount();
+                emitSealedPanes(start, start + node.size(), output);
                 minWindowStart = start + node.slide();
             } else {
                 return;
@@ -146,8 +147,35 @@ public final class WindowAggregateOperator implements Operator {
         }
     }
 
-    private void emitWindow(long start, AggregationTable window, Consumer<Batch> output) {
-        long end = start + node.size();
+    /** Emits the non-empty cumulative windows that end before {@code endLimit}. */
+    private void emitCumulativeWindows(long endLimit, Consumer<Batch> output) {
+        while (true) {
+            sealedPanes.removeBefore(Timestamps.subtract(minWindowStart, Math.floorMod(minWindowStart, node.size())));
+            long lastPane = Math.max(minWindowStart, sealedPanes.findPaneStart(Timestamps.BEGINNING));
+            long end = Timestamps.add(lastPane, paneWidth);
+            if (end >= endLimit) {
+                return;
+            }
+            emitSealedPanes(lastPane - Math.floorMod(lastPane, node.size()), end, output);
+            minWindowStart = end;
+        }
+    }
+
+    private void emitSealedPanes(long start, long end, Consumer<Batch> output) {
+        AggregationTable window = new AggregationTable(aggregation, lastWindowGroupCount);
+        sealedPanes.mergeSpan(start, end, window);
+        emitWindow(start, end, window, output);
+        lastWindowGroupCount = window.getGroupCount();
+    }
+
+    private static long findFirstWindowStart(PlanNode.WindowAggregate node, long queryStart) {
+        if (!node.omitsEarlyWindows()) {
+            return Timestamps.BEGINNING;
+        }
+        return node.cumulative() ? Timestamps.add(queryStart, Math.floorMod(-queryStart, node.size())) : queryStart;
+    }
+
+    private void emitWindow(long start, long end, AggregationTable window, Consumer<Batch> output) {
         BatchChunks.emitChunks(window.buildResults(end + node.delay(), start, end), output);
         errorCount += window.getErrorCount();
     }

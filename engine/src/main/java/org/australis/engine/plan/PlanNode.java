@@ -13,6 +13,8 @@ public sealed interface PlanNode {
     List<Field> WINDOW_FIELDS =
             List.of(new Field("window_start", DataType.TIMESTAMP), new Field("window_end", DataType.TIMESTAMP));
 
+    Field CLUSTER_ID_FIELD = new Field("cluster_id", DataType.BIGINT);
+
     Schema schema();
 
     List<PlanNode> inputs();
@@ -43,15 +45,17 @@ public sealed interface PlanNode {
     }
 
     /**
-     * Emits each row once per tumbling or hopping window that contains it, with the window's bounds appended. Result
+     * Emits each row once per window that contains it, with the window's bounds appended. Result
      * times are kept.
      *
      * @param omitsEarlyWindows whether windows that begin before the query's start are omitted
+     * @param cumulative whether windows start at the multiples of {@code size} and grow by {@code slide} up to that size
      */
-    record WindowAssign(PlanNode input, int timeColumn, long slide, long size, boolean omitsEarlyWindows)
+    record WindowAssign(
+            PlanNode input, int timeColumn, long slide, long size, boolean omitsEarlyWindows, boolean cumulative)
             implements PlanNode {
         public WindowAssign(PlanNode input, int timeColumn, long slide, long size) {
-            this(input, timeColumn, slide, size, true);
+            this(input, timeColumn, slide, size, true, false);
         }
 
         @Override
@@ -82,6 +86,52 @@ public sealed interface PlanNode {
     }
 
     /**
+     * Appends the id and the bounds of each row's cluster. In time order, a row joins every cluster that began less than
+     * {@code maxDuration} before it and has a row with equal keys within {@code gap} and {@code tolerance}.
+     * {@code window_end} is {@code min(last time + gap, first time + maxDuration)}, and the result time is
+     * {@code window_end + time.maxOffset}. Rows more than {@code gap} before the query's start are ignored.
+     *
+     * @param tolerance has the physical type (LONG or DOUBLE) and the scale of {@code valueColumn}
+     */
+    record ClusterAssign(
+            PlanNode input,
+            TimeColumn time,
+            List<Integer> keys,
+            long gap,
+            int valueColumn,
+            Expression.Literal tolerance,
+            long maxDuration)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema().append(List.of(CLUSTER_ID_FIELD)).append(WINDOW_FIELDS);
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Keeps a row unless a row with equal keys was kept less than {@code holdOff} before it. Equal times are ordered by
+     * {@code order}, then by column values. The result time is {@code time + time.maxOffset}. Rows before the query's
+     * start are ignored.
+     */
+    record Throttle(PlanNode input, TimeColumn time, List<Integer> keys, List<SortKey> order, long holdOff)
+            implements PlanNode {
+        @Override
+        public Schema schema() {
+            return input.schema();
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
      * Aggregates tumbling ({@code slide == size}) or hopping windows over panes of {@code gcd(slide, size)}. The output
      * is window_start, window_end, the keys and the aggregates, at result time {@code window_end + delay}; {@code delay}
      * is -1 on a table's time column.
@@ -90,6 +140,7 @@ public sealed interface PlanNode {
      * reads that layout, so its {@code timeColumn} is 0 and its keys are 1 to n.
      *
      * @param omitsEarlyWindows whether windows that begin before the query's start are omitted
+     * @param cumulative as in {@link WindowAssign}
      */
     record WindowAggregate(
             PlanNode input,
@@ -100,7 +151,8 @@ public sealed interface PlanNode {
             long delay,
             List<Integer> keys,
             List<AggregateCall> calls,
-            boolean omitsEarlyWindows)
+            boolean omitsEarlyWindows,
+            boolean cumulative)
             implements PlanNode {
         public WindowAggregate(
                 PlanNode input,
@@ -111,7 +163,7 @@ public sealed interface PlanNode {
                 long delay,
                 List<Integer> keys,
                 List<AggregateCall> calls) {
-            this(input, phase, timeColumn, slide, size, delay, keys, calls, true);
+            this(input, phase, timeColumn, slide, size, delay, keys, calls, true, false);
         }
 
         /** The part of the aggregation that this node does. */
@@ -160,16 +212,28 @@ public sealed interface PlanNode {
     }
 
     /**
-     * Keeps the first {@code limit} rows of each partition, whose keys include the column {@code time}. Ties break by
-     * column values. The result time is {@code time + time.maxOffset}.
+     * Keeps the rows up to rank {@code limit} of each partition, whose keys include the column {@code time}. The result
+     * time is {@code time + time.maxOffset}.
      *
-     * @param emitRank whether to append the BIGINT row number; false for the partial top-N of a scan
+     * @param emitRank whether to append the rank; false for the partial top-N of a scan
      */
-    record TopN(PlanNode input, TimeColumn time, List<Integer> keys, List<SortKey> order, int limit, boolean emitRank)
+    record TopN(
+            PlanNode input,
+            TimeColumn time,
+            List<Integer> keys,
+            List<SortKey> order,
+            int limit,
+            boolean emitRank,
+            Ranking ranking)
             implements PlanNode {
+        public TopN(
+                PlanNode input, TimeColumn time, List<Integer> keys, List<SortKey> order, int limit, boolean emitRank) {
+            this(input, time, keys, order, limit, emitRank, Ranking.ROW_NUMBER);
+        }
+
         @Override
         public Schema schema() {
-            return emitRank ? input.schema().append(List.of(new Field("row_number", DataType.BIGINT))) : input.schema();
+            return emitRank ? input.schema().append(List.of(ranking.createField())) : input.schema();
         }
 
         @Override
@@ -188,6 +252,32 @@ public sealed interface PlanNode {
         public Schema schema() {
             return input.schema()
                     .append(calls.stream().map(AggregateCall::result).toList());
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(input);
+        }
+    }
+
+    /**
+     * Appends functions of each row's index in its partition, which is sorted by {@code time}, {@code order} and then
+     * column values. The result time is {@code time + time.maxOffset}.
+     */
+    record OrderedOver(
+            PlanNode input, TimeColumn time, List<Integer> keys, List<SortKey> order, List<OrderedCall> calls)
+            implements PlanNode {
+        /**
+         * Returns whether all rows of a partition are emitted together. Otherwise a partition never ends, the calls read
+         * only a bounded number of preceding rows, and rows before the query's start are ignored.
+         */
+        public boolean hasTimeKey() {
+            return keys.contains(time.index());
+        }
+
+        @Override
+        public Schema schema() {
+            return input.schema().append(calls.stream().map(OrderedCall::result).toList());
         }
 
         @Override

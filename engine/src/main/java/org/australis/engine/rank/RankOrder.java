@@ -1,21 +1,53 @@
 package org.australis.engine.rank;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.RowOrder;
 import org.australis.engine.plan.SortKey;
 import org.australis.engine.state.OrderedBits;
 
-/** The total order of a top-N: the ORDER BY terms, in which 0.0 equals -0.0, and then all column values. */
-final class RankOrder {
+/** The total order of a partition: the ORDER BY terms, in which 0.0 equals -0.0, and then all column values. */
+public final class RankOrder {
     private final SortKey[] sortKeys;
 
-    RankOrder(List<SortKey> sortKeys) {
+    public RankOrder(List<SortKey> sortKeys) {
         this.sortKeys = sortKeys.toArray(SortKey[]::new);
     }
 
+    /** Sorts each run of equal times in a batch whose times are ascending. */
+    public Batch sortEqualTimes(Batch batch) {
+        int[] rows = IntStream.range(0, batch.rowCount()).toArray();
+        long[] prefixes = null;
+        for (int first = 0, end = 1; first < rows.length; first = end++) {
+            while (end < rows.length && batch.times()[end] == batch.times()[first]) {
+                end++;
+            }
+            if (end - first > 1) {
+                prefixes = prefixes == null ? computePrefixes(batch) : prefixes;
+                IntArrays.quickSort(rows, first, end, createComparator(batch, prefixes));
+            }
+        }
+        return prefixes == null ? batch : batch.gather(rows, rows.length);
+    }
+
+    /** Returns a comparator of the rows of {@code batch}, given the result of {@link #computePrefixes}. */
+    IntComparator createComparator(Batch batch, long[] prefixes) {
+        return (left, right) -> prefixes[left] != prefixes[right]
+                ? Long.compare(prefixes[left], prefixes[right])
+                : compareRows(batch, left, batch, right);
+    }
+
     int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
+        int order = compareTerms(left, leftRow, right, rightRow);
+        return order != 0 ? order : RowOrder.compareColumns(left, leftRow, right, rightRow);
+    }
+
+    /** Compares only the ORDER BY terms, so peers are equal. */
+    public int compareTerms(Batch left, int leftRow, Batch right, int rightRow) {
         for (SortKey key : sortKeys) {
             int order =
                     compareTerm(key, left.getColumn(key.column()), leftRow, right.getColumn(key.column()), rightRow);
@@ -23,7 +55,7 @@ final class RankOrder {
                 return order;
             }
         }
-        return RowOrder.compareColumns(left, leftRow, right, rightRow);
+        return 0;
     }
 
     /** Abbreviates the first term of each row. A smaller prefix ranks first; equal prefixes decide nothing. */

@@ -2,6 +2,7 @@ package org.australis.engine.rank;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,14 +13,15 @@ import org.australis.core.batch.Column;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.Ranking;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.BucketState;
 import org.australis.engine.state.KeyTable;
 
 /**
- * The best rows of each partition with one value of the time column. A row is rejected if it does not precede its
- * partition's threshold, the last retained row. Other rows are appended as candidates, and a compaction sorts and
- * truncates them whenever their number has doubled.
+ * The best rows of each partition with one value of the time column. A row is rejected if it ranks after its partition's
+ * threshold, the row that reaches the limit. Other rows are appended as candidates, and a compaction sorts and truncates
+ * them whenever their number has doubled.
  */
 final class TopNTable implements BucketState {
     private static final int MIN_COMPACTION_INTERVAL = 16;
@@ -31,6 +33,8 @@ final class TopNTable implements BucketState {
     private IntArrayList candidatePartitions = new IntArrayList();
     /** The result of the last compaction, sorted by partition and rank. These are the first candidates. */
     private Batch retained = Batch.EMPTY;
+
+    private long[] retainedRanks = {};
     /** By partition: the threshold's row in {@link #retained}, or -1 while the partition has fewer rows than the limit. */
     private int[] thresholdRows = {};
 
@@ -50,7 +54,7 @@ final class TopNTable implements BucketState {
         long[] prefixes = order.computePrefixes(batch);
         for (int row = findCandidate(ids, prefixes, 0); row < ids.length; row = findCandidate(ids, prefixes, row + 1)) {
             int thresholdRow = thresholdRows[ids[row]];
-            if (thresholdRow < 0 || order.compareRows(batch, row, retained, thresholdRow) < 0) {
+            if (thresholdRow < 0 || isCandidate(batch, row, thresholdRow)) {
                 candidates.appendRow(batch, row);
                 candidatePartitions.add(ids[row]);
                 if (candidates.rowCount() > 2 * retained.rowCount() + MIN_COMPACTION_INTERVAL) {
@@ -76,12 +80,7 @@ final class TopNTable implements BucketState {
         int rowCount = retained.rowCount();
         List<Column> columns = new ArrayList<>(Arrays.asList(retained.columns()));
         if (node.emitRank()) {
-            long[] ranks = new long[rowCount];
-            for (int row = 0; row < rowCount; row++) {
-                boolean isFirst = row == 0 || candidatePartitions.getInt(row) != candidatePartitions.getInt(row - 1);
-                ranks[row] = isFirst ? 1 : ranks[row - 1] + 1;
-            }
-            columns.add(new Column.Longs(ranks, null));
+            columns.add(new Column.Longs(retainedRanks, null));
         }
         return new Batch(rowCount, BatchChunks.repeatTime(resultTime, rowCount), columns.toArray(Column[]::new));
     }
@@ -103,6 +102,12 @@ final class TopNTable implements BucketState {
         return row;
     }
 
+    private boolean isCandidate(Batch batch, int row, int thresholdRow) {
+        return node.ranking() == Ranking.ROW_NUMBER
+                ? order.compareRows(batch, row, retained, thresholdRow) < 0
+                : order.compareTerms(batch, row, retained, thresholdRow) <= 0;
+    }
+
     private void resizeThresholds() {
         int previousCapacity = thresholdRows.length;
         int capacity = partitions.capacity();
@@ -122,26 +127,33 @@ final class TopNTable implements BucketState {
         int[] ids = candidatePartitions.elements();
         long[] prefixes = order.computePrefixes(batch);
         int[] rows = IntStream.range(0, batch.rowCount()).toArray();
-        IntArrays.mergeSort(rows, (left, right) -> {
-            if (ids[left] != ids[right]) {
-                return Integer.compare(ids[left], ids[right]);
-            }
-            return prefixes[left] != prefixes[right]
-                    ? Long.compare(prefixes[left], prefixes[right])
-                    : order.compareRows(batch, left, batch, right);
-        });
+        IntComparator comparator = order.createComparator(batch, prefixes);
+        IntArrays.mergeSort(
+                rows,
+                (left, right) -> ids[left] != ids[right]
+                        ? Integer.compare(ids[left], ids[right])
+                        : comparator.compare(left, right));
         int[] retainedRows = new int[rows.length];
         candidatePartitions = new IntArrayList(rows.length);
-        int rank = 0;
+        retainedRanks = new long[rows.length];
+        Ranking ranking = node.ranking();
+        long rank = 0;
+        int rowNumber = 0;
         for (int index = 0; index < rows.length; index++) {
             int row = rows[index];
-            rank = index > 0 && ids[row] == ids[rows[index - 1]] ? rank + 1 : 1;
-            if (rank == node.limit()) {
+            boolean isFirst = index == 0 || ids[row] != ids[rows[index - 1]];
+            boolean isPeer = !isFirst
+                    && ranking != Ranking.ROW_NUMBER
+                    && order.compareTerms(batch, row, batch, rows[index - 1]) == 0;
+            rowNumber = isFirst ? 1 : rowNumber + 1;
+            rank = ranking.computeRank(rowNumber - 1, isFirst ? 0 : rank, isPeer);
+            if ((ranking == Ranking.DENSE_RANK ? rank : rowNumber) == node.limit()) {
                 thresholdRows[ids[row]] = candidatePartitions.size();
                 thresholdPrefixes[ids[row]] = prefixes[row];
             }
             if (rank <= node.limit()) {
                 retainedRows[candidatePartitions.size()] = row;
+                retainedRanks[candidatePartitions.size()] = rank;
                 candidatePartitions.add(ids[row]);
             }
         }

@@ -1,29 +1,47 @@
 package org.australis.engine.session;
 
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.TimeColumn;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.PendingRows;
 
-/** Executes {@link PlanNode.SessionAssign}. A session whose first row precedes the query's start is omitted. */
+/**
+ * Executes {@link PlanNode.SessionAssign} or {@link PlanNode.ClusterAssign}. A window whose first row precedes the
+ * query's start is omitted.
+ */
 public final class SessionOperator implements Operator {
-    private final PlanNode.SessionAssign node;
+    private final Supplier<LinkedRowTable> tableFactory;
+    private final TimeColumn time;
+    private final long gap;
     private final long queryStart;
-    /** A fork or a restore also puts the rows of open sessions here. The next advance links them again. */
+
+    /** A fork or a restore also puts the rows of open windows here. The next advance links them again. */
     private final PendingRows pendingRows;
 
-    private SessionTable sessions;
+    private LinkedRowTable table;
 
     public SessionOperator(PlanNode.SessionAssign node, long queryStart) {
-        this.node = node;
+        this(() -> new SessionTable(node), node.time(), node.gap(), queryStart);
+    }
+
+    public SessionOperator(PlanNode.ClusterAssign node, long queryStart) {
+        this(() -> new ClusterTable(node), node.time(), node.gap(), queryStart);
+    }
+
+    private SessionOperator(Supplier<LinkedRowTable> tableFactory, TimeColumn time, long gap, long queryStart) {
+        this.tableFactory = tableFactory;
+        this.time = time;
+        this.gap = gap;
         this.queryStart = queryStart;
-        pendingRows = new PendingRows(node.time().index());
-        sessions = new SessionTable(node);
+        pendingRows = new PendingRows(time.index());
+        table = tableFactory.get();
     }
 
     @Override
@@ -33,28 +51,29 @@ public final class SessionOperator implements Operator {
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
-        long timeLimit = Timestamps.subtract(boundary, node.time().maxOffset());
-        sessions.appendRows(pendingRows.removeBefore(timeLimit));
-        BatchChunks.emitChunks(sessions.closeSessions(timeLimit, queryStart), output);
-        if (sessions.isMostlyClosed()) {
-            Batch openRows = sessions.listOpenRows();
-            sessions = new SessionTable(node);
-            sessions.appendRows(openRows);
+        long timeLimit = Timestamps.subtract(boundary, time.maxOffset());
+        table.appendRows(
+                pendingRows.removeBefore(timeLimit).slice(Timestamps.subtract(queryStart, gap), Timestamps.END));
+        BatchChunks.emitChunks(table.closeWindows(timeLimit, queryStart), output);
+        if (table.isMostlyClosed()) {
+            Batch openRows = table.listOpenRows();
+            table = tableFactory.get();
+            table.appendRows(openRows);
         }
     }
 
     @Override
     public Operator fork() {
-        SessionOperator copy = new SessionOperator(node, queryStart);
+        SessionOperator copy = new SessionOperator(tableFactory, time, gap, queryStart);
         copy.pendingRows.copyFrom(pendingRows);
-        copy.pendingRows.addRows(sessions.listOpenRows());
+        copy.pendingRows.addRows(table.listOpenRows());
         return copy;
     }
 
     @Override
     public void writeState(WireWriter writer) {
         pendingRows.writeState(writer);
-        BatchChunks.writeBatch(writer, sessions.listOpenRows());
+        BatchChunks.writeBatch(writer, table.listOpenRows());
     }
 
     @Override
@@ -65,6 +84,6 @@ public final class SessionOperator implements Operator {
 
     @Override
     public long estimateStateBytes() {
-        return pendingRows.estimateBytes() + sessions.estimateBytes();
+        return pendingRows.estimateBytes() + table.estimateBytes();
     }
 }

@@ -1,2 +1,2 @@
-/** Session windows. */
+/** Windows whose bounds depend on the rows: sessions and clusters. */
 package org.australis.engine.session;

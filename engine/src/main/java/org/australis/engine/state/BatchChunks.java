@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.Column;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -50,5 +52,15 @@ public final class BatchChunks {
         long[] times = new long[rowCount];
         Arrays.fill(times, time);
         return times;
+    }
+
+    /** Appends {@code columns} to the rows of {@code batch}, and adds {@code delay} to their times. */
+    public static Batch extendRows(Batch batch, List<Column> columns, long delay) {
+        long[] resultTimes = new long[batch.rowCount()];
+        Arrays.setAll(resultTimes, row -> batch.times()[row] + delay);
+        return new Batch(
+                batch.rowCount(),
+                resultTimes,
+                Stream.concat(Stream.of(batch.columns()), columns.stream()).toArray(Column[]::new));
     }
 }

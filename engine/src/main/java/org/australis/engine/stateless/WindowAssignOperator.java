@@ -31,11 +31,14 @@ public final class WindowAssignOperator implements StatelessOperator {
         if (node.slide() == node.size() && emitSingleWindow(batch, output)) {
             return;
         }
-        long[] starts = computeLatestStarts(batch.getLongs(node.timeColumn()), batch.rowCount());
-        emitWindows(batch, starts, output);
+        long[] times = batch.getLongs(node.timeColumn());
+        long[] starts = alignTimes(times, batch.rowCount(), node.cumulative() ? node.size() : node.slide());
+        long[] ends = addDuration(starts, node.size());
+        emitWindows(batch, starts, ends, output);
         for (long index = Math.ceilDiv(node.size(), node.slide()); index > 1; index--) {
-            starts = addDuration(starts, -node.slide());
-            emitWindows(batch, starts, output);
+            starts = node.cumulative() ? starts : addDuration(starts, -node.slide());
+            ends = addDuration(ends, -node.slide());
+            emitWindows(batch, starts, ends, output);
         }
     }
 
@@ -57,8 +60,7 @@ public final class WindowAssignOperator implements StatelessOperator {
         return true;
     }
 
-    private long[] computeLatestStarts(long[] times, int rowCount) {
-        long slide = node.slide();
+    private static long[] alignTimes(long[] times, int rowCount, long slide) {
         long[] starts = new long[rowCount];
         long start = 0;
         for (int row = 0; row < rowCount; row++) {
@@ -71,8 +73,7 @@ public final class WindowAssignOperator implements StatelessOperator {
         return starts;
     }
 
-    private void emitWindows(Batch batch, long[] starts, Consumer<Batch> output) {
-        long[] ends = addDuration(starts, node.size());
+    private void emitWindows(Batch batch, long[] starts, long[] ends, Consumer<Batch> output) {
         Batch assigned = appendBounds(batch, starts, ends);
         Column.Longs times = (Column.Longs) batch.getColumn(node.timeColumn());
         int count = 0;

@@ -16,7 +16,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.AggregateCall.Kind;
 
 /** The aggregate functions, computed naively with BigDecimal. */
-final class ReferenceAggregates {
+public final class ReferenceAggregates {
     /** More digits than the exact value of any midpoint between two doubles has. */
     private static final MathContext QUOTIENT_CONTEXT = new MathContext(1500);
 
@@ -29,7 +29,7 @@ final class ReferenceAggregates {
     }
 
     /** Lists every function over every column of {@link RandomRows#SCHEMA} that it applies to. */
-    static List<AggregateCall> listAllCalls() {
+    public static List<AggregateCall> listAllCalls() {
         List<AggregateCall> calls = new ArrayList<>(List.of(createCall(Kind.COUNT, -1, false, DataType.BIGINT)));
         for (int column = RandomRows.INT; column < RandomRows.SCHEMA.size(); column++) {
             DataType type = RandomRows.SCHEMA.getType(column);

@@ -21,7 +21,7 @@ import org.australis.core.wire.WireWriter;
 
 /**
  * Checks the {@link Operator} contract. It runs one input under random schedules of boundaries, batch edges, row order
- * and port order, forks or restores the operator at each boundary, and requires the same rows from every schedule.
+ * and port order, forks and restores the operator at each boundary, and requires the same rows from every schedule.
  */
 public final class OperatorHarness {
     private static final int[] BOUNDARY_COUNTS = {1, 3, 10, 30, 30, 100};
@@ -59,9 +59,11 @@ public final class OperatorHarness {
         long from = Timestamps.BEGINNING;
         for (long to : boundaries) {
             Batch expectedStep = expected.slice(from, to);
-            Operator copy = random.nextBoolean() ? operator.fork() : restoreCheckpoint(operator);
-            assertSameRows(runStep(operator, from, to), expectedStep);
-            assertSameRows(runStep(copy, from, to), expectedStep);
+            List<Operator> instances = List.of(operator, operator.fork(), restoreCheckpoint(operator));
+            for (Operator instance : instances) {
+                assertSameRows(runStep(instance, from, to), expectedStep);
+            }
+            Operator copy = instances.get(random.nextBoolean() ? 1 : 2);
             if (random.nextInt(10) == 0) {
                 // A fork that runs ahead must leave its origin unchanged.
                 assertSameRows(runStep(copy.fork(), to, Timestamps.END), expected.slice(to, Timestamps.END));

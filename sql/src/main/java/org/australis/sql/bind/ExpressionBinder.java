@@ -1,5 +1,6 @@
 package org.australis.sql.bind;
 
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,6 +29,7 @@ import org.australis.sql.function.AggregateFunctions;
 import org.australis.sql.function.FunctionTable;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Literals;
+import org.australis.sql.logical.Relation.Ordering;
 import org.australis.sql.logical.Types;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionBinder {
     /** Bounds the work on a simple CASE, whose operand the parser copies into each branch. */
     private static final int MAX_VISIT_COUNT = 1_000_000;
+
+    private static final int MAX_ROW_OFFSET = 100_000;
 
     private final SyntaxTree tree;
     private final Scope scope;
@@ -67,6 +71,10 @@ public final class ExpressionBinder {
 
     static String getFunctionName(SqlCall call) {
         return call.getOperator().getName().toUpperCase(Locale.ROOT);
+    }
+
+    static boolean isGroupingCall(SqlCall call) {
+        return List.of("GROUPING", "GROUPING_ID").contains(getFunctionName(call));
     }
 
     /** Returns the operands of a chain of AND or OR, without recursion. */
@@ -128,6 +136,25 @@ public final class ExpressionBinder {
         return duration.getAsLong();
     }
 
+    /** Binds a constant number of rows. */
+    int bindRowOffset(SqlNode node, String description) {
+        BigDecimal number = Literals.findExactNumber(bindExpression(node));
+        if (number == null || number.scale() != 0 || number.signum() < 0 || number.longValue() > MAX_ROW_OFFSET) {
+            throw tree.createError(node, description + " must be a constant integer from 0 to " + MAX_ROW_OFFSET);
+        }
+        return number.intValue();
+    }
+
+    /** Binds an ORDER BY term. As in Flink, NULL is the smallest value unless the term says otherwise. */
+    Ordering bindOrdering(SqlNode term) {
+        boolean hasNullOrder = term.getKind() == SqlKind.NULLS_FIRST || term.getKind() == SqlKind.NULLS_LAST;
+        SqlNode directed = hasNullOrder ? ((SqlCall) term).operand(0) : term;
+        boolean descending = directed.getKind() == SqlKind.DESCENDING;
+        SqlNode value = descending ? ((SqlCall) directed).operand(0) : directed;
+        boolean nullsFirst = hasNullOrder ? term.getKind() == SqlKind.NULLS_FIRST : !descending;
+        return new Ordering(bindExpression(value), descending, nullsFirst);
+    }
+
     Scope.Entry resolveColumn(SqlIdentifier identifier) {
         if (identifier.isStar()) {
             throw tree.createError(identifier, "* is valid only as a select item and in COUNT(*)");
@@ -140,6 +167,7 @@ public final class ExpressionBinder {
         String name = getFunctionName(call);
         if (call.getKind() == SqlKind.OVER
                 || call.getKind() == SqlKind.FILTER
+                || isGroupingCall(call)
                 || AggregateFunctions.isAggregate(name)) {
             if (aggregateBinder == null) {
                 throw position.createError("an aggregate or a window function is not allowed here");

@@ -27,12 +27,20 @@ import org.australis.sql.syntax.Position;
  * aggregate k appears in it as the k-th column after those of FROM.
  */
 final class GroupingBinder {
+    /** The placeholder of the first GROUPING call. It exceeds the index of any column or aggregate. */
+    private static final int FIRST_GROUPING_PLACEHOLDER = 1 << 30;
+
     private final SyntaxTree tree;
     private final SqlSelect select;
     private final Scope scope;
     private final int inputColumnCount;
     private final List<Expression> keys = new ArrayList<>();
     private final List<Aggregation> aggregations = new ArrayList<>();
+
+    /** The arguments of each GROUPING call. */
+    private final List<List<Expression>> groupingCalls = new ArrayList<>();
+
+    private List<List<Integer>> groupingSets = List.of(List.of());
 
     GroupingBinder(SyntaxTree tree, SqlSelect select, FromItem from) {
         this.tree = tree;
@@ -69,6 +77,9 @@ final class GroupingBinder {
         if (call.getKind() == SqlKind.OVER) {
             throw tree.createError(call, "a window function cannot be nested in another one");
         }
+        if (ExpressionBinder.isGroupingCall(call)) {
+            return bindGroupingCall(call);
+        }
         Aggregation aggregation = bindAggregation(tree, call, new ExpressionBinder(tree, scope));
         if (select.getGroup() == null) {
             throw tree.createError(
@@ -82,17 +93,11 @@ final class GroupingBinder {
     /** Binds the keys. A key can be the alias or the one-based index of a select item. */
     void bindKeys(List<SelectItem> items, ExpressionBinder binder) {
         List<SqlNode> nodes = select.getGroup() == null ? List.of() : select.getGroup();
-        for (SqlNode group : nodes) {
-            for (SqlNode node : ExpressionBinder.flattenChain(group, SqlKind.ROW)) {
-                Expression key = node instanceof SqlNumericLiteral ordinal
-                        ? resolveOrdinal(ordinal, items)
-                        : binder.bindExpression(node);
-                if (!Expressions.referencesOnly(key, index -> index >= 0 && index < inputColumnCount)) {
-                    throw tree.createError(node, "GROUP BY cannot contain an aggregate or a window function");
-                }
-                Lists.addIfAbsent(keys, key);
-            }
-        }
+        groupingSets = new GroupingSets(tree, node -> bindKey(node, items, binder)).expandElements(nodes);
+    }
+
+    int getGroupingSetCount() {
+        return groupingSets.size();
     }
 
     /** Applies GROUP BY and HAVING. Every other clause must have been bound. */
@@ -113,12 +118,16 @@ final class GroupingBinder {
             conjuncts = List.of(rewriteExpression(condition, tree.getPosition(having)));
         }
         Position position = tree.getPosition(select.getGroup());
-        Relation aggregate = new Relation.Aggregate(input, List.copyOf(keys), List.copyOf(aggregations), position);
-        List<DataType> types =
-                Lists.concatenate(Lists.map(keys, Expression::type), Lists.map(aggregations, Aggregation::type));
-        List<Expression> columns =
-                Lists.map(Lists.createRange(0, types.size()), index -> new ColumnReference(index, types.get(index)));
-        return new Relation.Calc(aggregate, new Selection(conjuncts, columns));
+        List<Relation> branches = new ArrayList<>();
+        for (List<Integer> set : groupingSets) {
+            Relation aggregate =
+                    new Relation.Aggregate(input, Lists.map(set, keys::get), List.copyOf(aggregations), position);
+            List<Expression> columns = listOutputColumns(set);
+            List<Expression> filter =
+                    Lists.map(conjuncts, conjunct -> Expressions.substituteColumns(conjunct, columns));
+            branches.add(new Relation.Calc(aggregate, new Selection(filter, columns)));
+        }
+        return branches.size() == 1 ? branches.getFirst() : new Relation.Union(List.copyOf(branches));
     }
 
     /** Rewrites an expression over the keys and aggregates. Placeholders of window functions are kept. */
@@ -128,17 +137,80 @@ final class GroupingBinder {
         }
         int keyIndex = keys.indexOf(expression);
         if (keyIndex >= 0) {
-            return new ColumnReference(keyIndex, expression.type());
+            return new ColumnReference(keyIndex, getKeyType(keyIndex));
         }
         if (expression instanceof Expression.Call call) {
-            return Expressions.mapArguments(call, argument -> rewriteExpression(argument, position));
+            List<Expression> arguments = Lists.map(call.arguments(), argument -> rewriteExpression(argument, position));
+            boolean keepsTypes =
+                    Lists.map(arguments, Expression::type).equals(Lists.map(call.arguments(), Expression::type));
+            return new Expression.Call(
+                    call.function(),
+                    arguments,
+                    keepsTypes ? call.type() : call.type().withNullable(true));
         }
         int index = ((ColumnReference) expression).index();
+        if (index >= FIRST_GROUPING_PLACEHOLDER) {
+            int callIndex = index - FIRST_GROUPING_PLACEHOLDER;
+            if (!keys.containsAll(groupingCalls.get(callIndex))) {
+                throw position.createError("each argument of GROUPING must be a key of GROUP BY");
+            }
+            return new ColumnReference(keys.size() + aggregations.size() + callIndex, expression.type());
+        }
         if (index >= 0 && index < inputColumnCount) {
             throw position.createError(
                     "column '" + scope.getColumnName(index) + "' must be in GROUP BY or in an aggregate");
         }
         return index < 0 ? expression : new ColumnReference(index - inputColumnCount + keys.size(), expression.type());
+    }
+
+    private Expression bindGroupingCall(SqlCall call) {
+        if (select.getGroup() == null || call.operandCount() == 0 || call.operandCount() >= Long.SIZE) {
+            throw tree.createError(call, "GROUPING takes from 1 to 63 keys of GROUP BY");
+        }
+        List<Expression> arguments =
+                Lists.map(call.getOperandList(), new ExpressionBinder(tree, scope)::bindExpression);
+        return new ColumnReference(
+                FIRST_GROUPING_PLACEHOLDER + Lists.addIfAbsent(groupingCalls, arguments), DataType.BIGINT);
+    }
+
+    /** Returns the index of the key. */
+    private int bindKey(SqlNode node, List<SelectItem> items, ExpressionBinder binder) {
+        Expression key = node instanceof SqlNumericLiteral ordinal
+                ? resolveOrdinal(ordinal, items)
+                : binder.bindExpression(node);
+        if (!Expressions.referencesOnly(key, index -> index >= 0 && index < inputColumnCount)) {
+            throw tree.createError(node, "GROUP BY cannot contain an aggregate or a window function");
+        }
+        return Lists.addIfAbsent(keys, key);
+    }
+
+    /** A key is NULL in the rows of a grouping set that lacks it. */
+    private DataType getKeyType(int keyIndex) {
+        DataType type = keys.get(keyIndex).type();
+        return groupingSets.stream().allMatch(set -> set.contains(keyIndex)) ? type : type.withNullable(true);
+    }
+
+    /** Returns all keys, aggregates and GROUPING calls, as expressions over the aggregation of one grouping set. */
+    private List<Expression> listOutputColumns(List<Integer> set) {
+        List<Expression> columns = new ArrayList<>();
+        for (int key = 0; key < keys.size(); key++) {
+            columns.add(
+                    set.contains(key)
+                            ? new ColumnReference(set.indexOf(key), getKeyType(key))
+                            : new Expression.Literal(null, getKeyType(key)));
+        }
+        for (int index = 0; index < aggregations.size(); index++) {
+            columns.add(new ColumnReference(
+                    set.size() + index, aggregations.get(index).type()));
+        }
+        for (List<Expression> arguments : groupingCalls) {
+            long mask = 0;
+            for (Expression argument : arguments) {
+                mask = 2 * mask + (set.contains(keys.indexOf(argument)) ? 0 : 1);
+            }
+            columns.add(new Expression.Literal(Long.toString(mask), DataType.BIGINT));
+        }
+        return columns;
     }
 
     private Expression resolveOrdinal(SqlNumericLiteral ordinal, List<SelectItem> items) {

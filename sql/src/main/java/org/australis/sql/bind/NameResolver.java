@@ -58,10 +58,19 @@ public final class NameResolver {
 
     /** Counts a query block, a FROM item or a window function against the limit. */
     void countOperator(Position position) {
-        if (++operatorCount > MAX_OPERATOR_COUNT) {
+        countOperators(1, position);
+    }
+
+    int getOperatorCount() {
+        return operatorCount;
+    }
+
+    void countOperators(int count, Position position) {
+        operatorCount += count;
+        if (operatorCount > MAX_OPERATOR_COUNT) {
             throw position.createError(
                     AustralisException.Code.LIMIT_EXCEEDED,
-                    "the query, with its views expanded, has more than " + MAX_OPERATOR_COUNT
+                    "the query, with its views and grouping sets expanded, has more than " + MAX_OPERATOR_COUNT
                             + " SELECTs, FROM items and window functions");
         }
     }

@@ -22,6 +22,8 @@ import org.australis.sql.syntax.Position;
  */
 final class SelectBinder {
     private final SyntaxTree tree;
+    private final NameResolver resolver;
+    private final int initialOperatorCount;
     private final SqlSelect select;
     private final FromItem from;
     private final Relation filteredRows;
@@ -31,6 +33,8 @@ final class SelectBinder {
     SelectBinder(QueryBinder queries, SqlSelect select) {
         this.select = select;
         tree = queries.tree();
+        resolver = queries.resolver();
+        initialOperatorCount = resolver.getOperatorCount();
         from = new FromBinder(queries).bindFromClause(select);
         filteredRows = new WhereBinder(queries).bindWhereClause(select, from);
         grouping = new GroupingBinder(tree, select, from);
@@ -46,6 +50,10 @@ final class SelectBinder {
         Scope scope = from.scope().withOuter(aliases);
         ExpressionBinder binder = new ExpressionBinder(tree, scope, this::bindAggregateOrWindow);
         grouping.bindKeys(items, new ExpressionBinder(tree, scope));
+        // Each grouping set has its own copy of the input in the plan.
+        resolver.countOperators(
+                (grouping.getGroupingSetCount() - 1) * (resolver.getOperatorCount() - initialOperatorCount),
+                tree.getPosition(select));
         SqlNode qualify = select.getQualify();
         Expression qualifyCondition = qualify == null ? Literals.TRUE : binder.bindCondition(qualify);
         Relation grouped = grouping.applyGrouping(filteredRows, binder);
@@ -55,8 +63,10 @@ final class SelectBinder {
                 rewriteExpression(qualifyCondition, tree.getPosition(qualify == null ? select : qualify));
         List<Expression> projections = Lists.map(items, item -> rewriteExpression(item.value(), item.position()));
         Relation result = new Relation.Calc(windowed, new Selection(List.of(condition), projections));
-        Schema schema = new Schema(
-                Lists.map(items, item -> new Field(item.name(), item.value().type())));
+        Schema schema = new Schema(Lists.map(
+                Lists.createRange(0, items.size()),
+                index -> new Field(
+                        items.get(index).name(), projections.get(index).type())));
         if (select.isDistinct()) {
             result = new Relation.Aggregate(
                     result, Expressions.referenceColumns(schema), List.of(), tree.getPosition(select));

@@ -1,20 +1,18 @@
 package org.australis.sql.bind;
 
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.ScalarFunction;
@@ -23,124 +21,147 @@ import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
+import org.australis.sql.logical.Types;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.TypeParser;
 
-/** Binds one call of TUMBLE, HOP or SESSION. */
+/** Binds one call of TUMBLE, HOP, CUMULATE, SESSION, CLUSTER or THROTTLE. */
 final class TableFunctionBinder {
     private static final long MAX_WINDOWS_PER_ROW = 100_000;
-    private static final String WINDOW_TIME = "window_time";
-    private static final Map<String, List<String>> PARAMETERS = Map.of(
-            "TUMBLE", List.of("DATA", "TIMECOL", "SIZE"),
-            "HOP", List.of("DATA", "TIMECOL", "SLIDE", "SIZE"),
-            "SESSION", List.of("DATA", "TIMECOL", "GAP"));
+    private static final Field WINDOW_TIME_FIELD = new Field("window_time", DataType.TIMESTAMP);
 
-    private final QueryBinder queries;
     private final SyntaxTree tree;
     private final SqlCall call;
     private final String name;
-    private final List<SqlNode> partitionKeys = new ArrayList<>();
-    private final Map<String, SqlNode> arguments = new HashMap<>();
+    private final TableArguments arguments;
+    private final BoundQuery input;
+    private final ExpressionBinder binder;
+    private final Expression time;
+    private final Position timePosition;
 
     TableFunctionBinder(QueryBinder queries, SqlCall call) {
-        this.queries = queries;
         this.call = call;
         tree = queries.tree();
         name = ExpressionBinder.getFunctionName(call);
+        arguments = new TableArguments(tree, call);
+        SqlNode data = arguments.getArgument("DATA");
+        input = data instanceof SqlIdentifier table ? queries.bindName(table) : queries.bindQuery(data);
+        binder = new ExpressionBinder(tree, Scope.fromSchema("", input.schema()));
+        SqlNode timeNode = arguments.getColumn("TIMECOL", "the time column");
+        time = binder.bindExpression(timeNode);
+        timePosition = tree.getPosition(timeNode);
     }
 
     FromItem bindCall() {
-        assignArguments();
-        SqlNode data = getArgument("DATA");
-        BoundQuery input = data instanceof SqlIdentifier table ? queries.bindName(table) : queries.bindQuery(data);
-        ExpressionBinder binder = new ExpressionBinder(tree, Scope.fromSchema("", input.schema()));
-        SqlNode timeNode = unwrapDescriptor(getArgument("TIMECOL"));
-        Expression time = binder.bindExpression(timeNode);
         if (time.type().kind() != DataType.Kind.TIMESTAMP) {
+            throw timePosition.createError(
+                    "the time column of " + name + " must be a TIMESTAMP, but is " + time.type());
+        }
+        List<Expression> keys = Lists.map(arguments.getPartitionKeys(), binder::bindExpression);
+        return switch (name) {
+            case "SESSION" -> bindSession(keys);
+            case "CLUSTER" -> bindCluster(keys);
+            case "THROTTLE" -> bindThrottle(keys);
+            default -> bindAlignedWindow();
+        };
+    }
+
+    private FromItem bindSession(List<Expression> keys) {
+        long gap = bindDuration("GAP", "the gap");
+        return createItem(new Relation.Session(input.relation(), time, keys, gap, timePosition), List.of(), gap);
+    }
+
+    private FromItem bindCluster(List<Expression> keys) {
+        long gap = bindDuration("GAP", "the gap");
+        SqlNode valueNode = arguments.getColumn("VALUECOL", "the value column");
+        Expression value = binder.bindExpression(valueNode);
+        if (!Types.isNumeric(value.type())) {
             throw tree.createError(
-                    timeNode, "the time column of " + name + " must be a TIMESTAMP, but is " + time.type());
+                    valueNode,
+                    "the value column of CLUSTER must be a number, but is " + value.type()
+                            + "; use PARTITION BY to require equal values");
         }
-        Position position = tree.getPosition(timeNode);
-        if (name.equals("SESSION")) {
-            long gap = binder.bindDuration(getArgument("GAP"), "the gap", 1);
-            List<Expression> keys = Lists.map(partitionKeys, binder::bindExpression);
-            return createItem(new Relation.Session(input.relation(), time, keys, gap, position), input, time, gap);
+        SqlNode toleranceNode = arguments.getArgument("TOLERANCE");
+        if (!(toleranceNode instanceof SqlNumericLiteral literal)
+                || literal.getValueAs(BigDecimal.class).signum() < 0) {
+            throw tree.createError(toleranceNode, "the tolerance must be a number literal of at least 0, such as 3.5");
         }
-        if (!partitionKeys.isEmpty()) {
-            throw tree.createError(partitionKeys.getFirst(), name + " takes no PARTITION BY; put the keys in GROUP BY");
+        // Exact values differ by whole units of their scale, so further digits of the tolerance have no effect.
+        BigDecimal number = literal.getValueAs(BigDecimal.class);
+        BigDecimal limit =
+                Types.isExact(value.type()) ? number.setScale(value.type().scale(), RoundingMode.DOWN) : number;
+        DataType type = switch (value.type().kind()) {
+            case INT, BIGINT -> DataType.BIGINT;
+            case DECIMAL -> Types.createDecimal(TypeParser.MAX_DECIMAL_PRECISION - limit.scale(), limit.scale());
+            default -> DataType.DOUBLE;
+        };
+        Expression.Literal tolerance =
+                tree.getPosition(toleranceNode).locateErrors(() -> Literals.parseLiteral(limit.toString(), type));
+        long maxDuration = bindDuration("MAX_DURATION", "the maximum duration");
+        return createItem(
+                new Relation.Cluster(
+                        input.relation(),
+                        time,
+                        keys,
+                        gap,
+                        Types.castValue(value, type),
+                        tolerance,
+                        maxDuration,
+                        timePosition),
+                List.of(PlanNode.CLUSTER_ID_FIELD),
+                Timestamps.computeGcd(gap, maxDuration));
+    }
+
+    private FromItem bindThrottle(List<Expression> keys) {
+        List<Relation.Ordering> order = Lists.map(arguments.getOrderTerms(), binder::bindOrdering);
+        long holdOff = bindDuration("HOLD_OFF", "the hold-off");
+        Relation throttle = new Relation.Throttle(input.relation(), time, keys, order, holdOff, timePosition);
+        return FromItem.fromQuery(new BoundQuery(throttle, input.schema()), "");
+    }
+
+    private FromItem bindAlignedWindow() {
+        if (!arguments.getPartitionKeys().isEmpty()) {
+            throw tree.createError(
+                    arguments.getPartitionKeys().getFirst(), name + " takes no PARTITION BY; put the keys in GROUP BY");
         }
-        long size = binder.bindDuration(getArgument("SIZE"), "the window size", 1);
-        long slide = name.equals("HOP") ? binder.bindDuration(getArgument("SLIDE"), "the slide", 1) : size;
+        long size = bindDuration("SIZE", "the window size");
+        long slide = switch (name) {
+            case "HOP" -> bindDuration("SLIDE", "the slide");
+            case "CUMULATE" -> bindDuration("STEP", "the step");
+            default -> size;
+        };
+        boolean cumulative = name.equals("CUMULATE");
+        if (cumulative && size % slide != 0) {
+            throw tree.createError(
+                    arguments.getArgument("SIZE"),
+                    "the window size of CUMULATE must be a multiple of its step, such as "
+                            + Durations.formatDuration(Math.ceilDiv(size, slide) * slide));
+        }
         long pane = Timestamps.computeGcd(slide, size);
         if (Math.max(size, slide) / pane > MAX_WINDOWS_PER_ROW) {
             throw tree.getPosition(call)
                     .createError(
                             AustralisException.Code.LIMIT_EXCEEDED,
-                            "the size and the slide of HOP must be at most " + MAX_WINDOWS_PER_ROW
+                            "the two intervals of " + name + " must be at most " + MAX_WINDOWS_PER_ROW
                                     + " times their greatest common divisor");
         }
-        return createItem(new Relation.Window(input.relation(), time, slide, size, position), input, time, pane);
+        return createItem(
+                new Relation.Window(input.relation(), time, slide, size, cumulative, timePosition), List.of(), pane);
     }
 
-    private void assignArguments() {
-        List<String> parameters = PARAMETERS.get(name);
-        if (parameters == null) {
-            throw tree.createError(call, "table function " + name + " is not supported; use TUMBLE, HOP or SESSION");
-        }
-        for (SqlNode operand : call.getOperandList()) {
-            if (arguments.size() == 1 && !partitionKeys.isEmpty() && operand instanceof SqlIdentifier) {
-                // The parser reads the b of PARTITION BY a, b as the next argument.
-                partitionKeys.add(operand);
-                continue;
-            }
-            SqlNode value = operand;
-            String parameter = arguments.size() < parameters.size() ? parameters.get(arguments.size()) : "";
-            if (operand instanceof SqlCall assignment && operand.getKind() == SqlKind.ARGUMENT_ASSIGNMENT) {
-                value = assignment.operand(0);
-                parameter = assignment.<SqlIdentifier>operand(1).getSimple().toUpperCase(Locale.ROOT);
-            }
-            if (!parameters.contains(parameter) || arguments.put(parameter, unwrapPartitioning(value)) != null) {
-                throw tree.createError(
-                        operand, "unexpected argument; " + name + " takes " + String.join(", ", parameters));
-            }
-        }
-    }
-
-    private SqlNode unwrapPartitioning(SqlNode argument) {
-        if (!(argument instanceof SqlCall table) || argument.getKind() != SqlKind.SET_SEMANTICS_TABLE) {
-            return argument;
-        }
-        if (!table.<SqlNodeList>operand(2).isEmpty()) {
-            throw tree.createError(table.operand(2), "the table argument of " + name + " takes no ORDER BY");
-        }
-        partitionKeys.addAll(table.<SqlNodeList>operand(1));
-        return table.operand(0);
-    }
-
-    private SqlNode unwrapDescriptor(SqlNode argument) {
-        if (argument instanceof SqlCall descriptor
-                && ExpressionBinder.getFunctionName(descriptor).equals("DESCRIPTOR")
-                && descriptor.operandCount() == 1
-                && descriptor.operand(0) instanceof SqlIdentifier column) {
-            return column;
-        }
-        throw tree.createError(argument, "expected DESCRIPTOR(column) with the time column of " + name);
-    }
-
-    private SqlNode getArgument(String parameter) {
-        SqlNode argument = arguments.get(parameter);
-        if (argument == null) {
-            throw tree.createError(call, name + " lacks its argument " + parameter);
-        }
-        return argument;
+    private long bindDuration(String parameter, String description) {
+        return binder.bindDuration(arguments.getArgument(parameter), description, 1);
     }
 
     /**
-     * Names the output. The window columns replace input columns of the same names. window_time is the last instant of
-     * the window at the time column's precision, which is at least milliseconds and divides {@code grid}.
+     * Names the output of a relation that appends {@code extraFields} and the window bounds. The new columns replace
+     * input columns of the same names. window_time is the last instant of the window at the time column's precision,
+     * which is at least milliseconds and divides {@code grid}.
      */
-    private static FromItem createItem(Relation relation, BoundQuery input, Expression time, long grid) {
-        Schema schema = input.schema().append(PlanNode.WINDOW_FIELDS);
+    private FromItem createItem(Relation relation, List<Field> extraFields, long grid) {
+        Schema appended = new Schema(extraFields).append(PlanNode.WINDOW_FIELDS);
+        Schema schema = input.schema().append(appended.fields());
         List<Expression> columns = Expressions.referenceColumns(schema);
         long resolution = Math.min(
                 Timestamps.MILLISECOND, Math.powExact(10L, 9 - time.type().precision()));
@@ -151,16 +172,14 @@ final class TableFunctionBinder {
                 ScalarFunction.SUBTRACT,
                 List.of(columns.getLast(), Literals.createInterval(resolution)),
                 DataType.TIMESTAMP);
-        Schema windowSchema =
-                new Schema(PlanNode.WINDOW_FIELDS).append(List.of(new Field(WINDOW_TIME, DataType.TIMESTAMP)));
+        Schema newColumns = appended.append(List.of(WINDOW_TIME_FIELD));
         List<Integer> kept = Lists.filter(
                 Lists.createRange(0, schema.size()),
                 index -> index >= input.schema().size()
-                        || windowSchema.indexOf(schema.getField(index).name()) < 0);
+                        || newColumns.indexOf(schema.getField(index).name()) < 0);
         Selection selection =
                 new Selection(List.of(), Lists.concatenate(Lists.map(kept, columns::get), List.of(windowTime)));
-        Schema outputSchema =
-                schema.select(kept).append(List.of(windowSchema.fields().getLast()));
+        Schema outputSchema = schema.select(kept).append(List.of(WINDOW_TIME_FIELD));
         return FromItem.fromQuery(new BoundQuery(new Relation.Calc(relation, selection), outputSchema), "");
     }
 }

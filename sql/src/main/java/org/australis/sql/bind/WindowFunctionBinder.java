@@ -1,6 +1,7 @@
 package org.australis.sql.bind;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,19 +10,16 @@ import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlWindow;
-import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
-import org.australis.sql.logical.Aggregation;
+import org.australis.sql.bind.WindowCall.RangeCall;
+import org.australis.sql.bind.WindowCall.SortedCall;
+import org.australis.sql.bind.WindowCall.SortedWindow;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Relation.Frame;
-import org.australis.sql.logical.Relation.Ordering;
+import org.australis.sql.logical.WindowFunction;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 
@@ -38,12 +36,6 @@ final class WindowFunctionBinder {
     private final Map<WindowCall, Position> positions = new HashMap<>();
     private final Map<WindowCall, Integer> outputColumns = new HashMap<>();
 
-    private sealed interface WindowCall {}
-
-    private record FrameCall(Frame frame, Aggregation aggregation) implements WindowCall {}
-
-    private record RowNumberCall(List<Expression> keys, List<Ordering> order) implements WindowCall {}
-
     WindowFunctionBinder(QueryBinder queries, SqlSelect select, ExpressionBinder binder) {
         this.queries = queries;
         this.select = select;
@@ -54,42 +46,33 @@ final class WindowFunctionBinder {
     /** Returns the placeholder of an OVER call. */
     Expression bindCall(SqlCall over) {
         queries.resolver().countOperator(tree.getPosition(over));
-        SqlCall function = over.operand(0);
-        SqlWindow window = resolveWindow(over.operand(1));
-        List<Expression> keys = Lists.map(window.getPartitionList(), binder::bindExpression);
-        List<Ordering> order = Lists.map(window.getOrderList(), this::bindOrdering);
-        WindowCall call;
-        DataType type = DataType.BIGINT;
-        if (ExpressionBinder.getFunctionName(function).equals("ROW_NUMBER")) {
-            if (function.operandCount() > 0 || order.isEmpty() || window.getLowerBound() != null) {
-                throw tree.createError(over, "ROW_NUMBER needs ORDER BY, and takes neither an argument nor a frame");
-            }
-            call = new RowNumberCall(keys, order);
-        } else {
-            Aggregation aggregation = GroupingBinder.bindAggregation(tree, function, binder);
-            call = new FrameCall(bindFrame(over, window, keys, order), aggregation);
-            type = aggregation.type();
-        }
+        WindowCall call = new WindowCallBinder(tree, over, select.getWindowList(), binder).bindCall();
         positions.putIfAbsent(call, tree.getPosition(over));
-        return new Expression.ColumnReference(-1 - Lists.addIfAbsent(calls, call), type);
+        return new Expression.ColumnReference(-1 - Lists.addIfAbsent(calls, call), call.getType());
     }
 
     /**
-     * Appends a column for each call. Aggregates come first, so that a filter on a row number reaches its operator.
+     * Appends a column for each call. Rankings come last, so that a filter on a rank reaches its operator.
      *
      * @param rewriter rewrites an operand over the columns of {@code input}
      */
     Relation applyFunctions(Relation input, BiFunction<Expression, Position, Expression> rewriter) {
-        Map<Frame, List<FrameCall>> callsByFrame = new LinkedHashMap<>();
+        Map<Frame, List<RangeCall>> callsByFrame = new LinkedHashMap<>();
+        Map<SortedWindow, List<SortedCall>> callsByWindow = new LinkedHashMap<>();
         for (WindowCall call : calls) {
-            if (call instanceof FrameCall frameCall) {
-                callsByFrame
-                        .computeIfAbsent(frameCall.frame(), _ -> new ArrayList<>())
-                        .add(frameCall);
+            switch (call) {
+                case RangeCall range ->
+                    callsByFrame
+                            .computeIfAbsent(range.frame(), _ -> new ArrayList<>())
+                            .add(range);
+                case SortedCall sorted ->
+                    callsByWindow
+                            .computeIfAbsent(sorted.window(), _ -> new ArrayList<>())
+                            .add(sorted);
             }
         }
         Relation relation = input;
-        for (List<FrameCall> group : callsByFrame.values()) {
+        for (List<RangeCall> group : callsByFrame.values()) {
             Position position = assignColumns(group, relation);
             UnaryOperator<Expression> rewrite = operand -> rewriter.apply(operand, position);
             Frame frame = group.getFirst().frame();
@@ -100,16 +83,19 @@ final class WindowFunctionBinder {
                     Lists.map(group, call -> call.aggregation().mapArgument(rewrite)),
                     position);
         }
-        for (WindowCall call : calls) {
-            if (call instanceof RowNumberCall rowNumber) {
-                Position position = assignColumns(List.of(rowNumber), relation);
-                List<Ordering> order = Lists.map(
-                        rowNumber.order(),
-                        term -> new Ordering(
-                                rewriter.apply(term.value(), position), term.descending(), term.nullsFirst()));
-                List<Expression> keys = Lists.map(rowNumber.keys(), key -> rewriter.apply(key, position));
-                relation = new Relation.RowNumber(relation, keys, order, position);
-            }
+        List<List<SortedCall>> sortedGroups = new ArrayList<>(callsByWindow.values());
+        sortedGroups.sort(Comparator.comparing(
+                group -> group.size() == 1 && group.getFirst().function() instanceof WindowFunction.Rank));
+        for (List<SortedCall> group : sortedGroups) {
+            Position position = assignColumns(group, relation);
+            UnaryOperator<Expression> rewrite = operand -> rewriter.apply(operand, position);
+            SortedWindow window = group.getFirst().window();
+            relation = new Relation.OrderedOver(
+                    relation,
+                    Lists.map(window.keys(), rewrite),
+                    Lists.map(window.order(), term -> term.mapValue(rewrite)),
+                    Lists.map(group, call -> call.function().mapOperands(rewrite)),
+                    position);
         }
         return relation;
     }
@@ -126,62 +112,5 @@ final class WindowFunctionBinder {
             outputColumns.put(group.get(index), input.getColumnCount() + index);
         }
         return Objects.requireNonNull(positions.get(group.getFirst()));
-    }
-
-    private SqlWindow resolveWindow(SqlNode node) {
-        if (node instanceof SqlWindow window) {
-            if (window.getRefName() != null) {
-                throw tree.createError(
-                        node, "a window cannot extend a named window; write OVER name, or the whole window");
-            }
-            return window;
-        }
-        String name = ((SqlIdentifier) node).getSimple();
-        for (SqlNode declaration : select.getWindowList()) {
-            SqlIdentifier declaredName = ((SqlWindow) declaration).getDeclName();
-            if (declaredName != null && declaredName.getSimple().equalsIgnoreCase(name)) {
-                return resolveWindow(declaration);
-            }
-        }
-        throw tree.createError(node, "window '" + name + "' is not in the WINDOW clause");
-    }
-
-    /** As in Flink, NULL is the smallest value unless the term says otherwise. */
-    private Ordering bindOrdering(SqlNode term) {
-        boolean hasNullOrder = term.getKind() == SqlKind.NULLS_FIRST || term.getKind() == SqlKind.NULLS_LAST;
-        SqlNode directed = hasNullOrder ? ((SqlCall) term).operand(0) : term;
-        boolean descending = directed.getKind() == SqlKind.DESCENDING;
-        SqlNode value = descending ? ((SqlCall) directed).operand(0) : directed;
-        boolean nullsFirst = hasNullOrder ? term.getKind() == SqlKind.NULLS_FIRST : !descending;
-        return new Ordering(binder.bindExpression(value), descending, nullsFirst);
-    }
-
-    private Frame bindFrame(SqlCall over, SqlWindow window, List<Expression> keys, List<Ordering> order) {
-        SqlNode lower = window.getLowerBound();
-        SqlNode upper = window.getUpperBound();
-        if (order.isEmpty() && lower == null) {
-            return new Frame(keys, null, 0);
-        }
-        boolean hasBoundedStart =
-                lower != null && (lower.getKind() == SqlKind.PRECEDING || SqlWindow.isCurrentRow(lower));
-        if (lower == null
-                || !hasBoundedStart
-                || window.isRows()
-                || !window.isAllowPartial()
-                || (upper != null && !SqlWindow.isCurrentRow(upper))
-                || !SqlWindow.isExcludeNoOthers(window.getExclude())) {
-            throw tree.createError(
-                    over,
-                    "this frame keeps state for every key forever or is not supported; use RANGE BETWEEN INTERVAL '...'"
-                            + " PRECEDING AND CURRENT ROW");
-        }
-        if (order.size() != 1
-                || order.getFirst().descending()
-                || order.getFirst().value().type().kind() != DataType.Kind.TIMESTAMP) {
-            throw tree.createError(over, "a RANGE frame must be ordered by one time column, ascending");
-        }
-        long preceding =
-                lower instanceof SqlCall bound ? binder.bindDuration(bound.operand(0), "the PRECEDING bound", 0) : 0;
-        return new Frame(keys, order.getFirst().value(), preceding);
     }
 }

@@ -11,7 +11,10 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.OrderedCall;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.Ranking;
+import org.australis.engine.plan.RowFrame;
 import org.australis.engine.plan.SortKey;
 import org.australis.engine.plan.TimeColumn;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +46,32 @@ final class OperatorFormatter {
                 addList("select", calc.projections(), projection -> formatExpression(projection, input));
                 addCondition("where", calc.predicate(), input);
             }
-            case PlanNode.WindowAssign window -> addWindow(input, window.timeColumn(), window.slide(), window.size());
+            case PlanNode.WindowAssign window ->
+                addWindow(input, window.timeColumn(), window.slide(), window.size(), window.cumulative());
             case PlanNode.SessionAssign session -> {
                 addTimeAndKeys(input, session.time(), session.keys());
                 addAttribute("gap", formatDuration(session.gap()));
             }
+            case PlanNode.ClusterAssign cluster -> {
+                addTimeAndKeys(input, cluster.time(), cluster.keys());
+                addAttribute("gap", formatDuration(cluster.gap()));
+                addAttribute("value", input.getField(cluster.valueColumn()).name());
+                addAttribute("tolerance", formatExpression(cluster.tolerance(), input));
+                addAttribute("max duration", formatDuration(cluster.maxDuration()));
+            }
+            case PlanNode.Throttle throttle -> {
+                addTimeAndKeys(input, throttle.time(), throttle.keys());
+                addList("order", throttle.order(), key -> formatSortKey(input, key));
+                addAttribute("hold-off", formatDuration(throttle.holdOff()));
+            }
+            case PlanNode.OrderedOver over -> {
+                addTimeAndKeys(input, over.time(), over.keys());
+                addList("order", over.order(), key -> formatSortKey(input, key));
+                addList("functions", over.calls(), OperatorFormatter::formatOrderedCall);
+            }
             case PlanNode.WindowAggregate aggregate -> {
                 attributes.add(aggregate.phase().name());
-                addWindow(input, aggregate.timeColumn(), aggregate.slide(), aggregate.size());
+                addWindow(input, aggregate.timeColumn(), aggregate.slide(), aggregate.size(), aggregate.cumulative());
                 addAttribute("delay", formatDuration(aggregate.delay()));
                 addAttribute("keys", formatColumns(input, aggregate.keys()));
                 addCalls(aggregate.calls());
@@ -63,6 +84,11 @@ final class OperatorFormatter {
                 addTimeAndKeys(input, topN.time(), topN.keys());
                 addList("order", topN.order(), key -> formatSortKey(input, key));
                 addAttribute("limit", String.valueOf(topN.limit()));
+                addAttribute(
+                        "ranking",
+                        topN.ranking() == Ranking.ROW_NUMBER
+                                ? ""
+                                : topN.ranking().name());
             }
             case PlanNode.Over over -> {
                 addTimeAndKeys(input, over.time(), over.keys());
@@ -105,16 +131,29 @@ final class OperatorFormatter {
                 .toList();
     }
 
+    private static String formatOrderedCall(OrderedCall call) {
+        if (!(call instanceof OrderedCall.Aggregate(AggregateCall _, RowFrame frame))) {
+            return call.result().name();
+        }
+        return call.result().name() + (frame.includesPeers() ? " RANGE BETWEEN " : " ROWS BETWEEN ")
+                + formatRowBound(frame.lower()) + " AND " + formatRowBound(frame.upper());
+    }
+
+    private static String formatRowBound(int offset) {
+        String distance = Math.abs(offset) == RowFrame.UNBOUNDED ? "UNBOUNDED" : String.valueOf(Math.abs(offset));
+        return offset == 0 ? "CURRENT ROW" : distance + (offset < 0 ? " PRECEDING" : " FOLLOWING");
+    }
+
     private static String formatSortKey(Schema input, SortKey key) {
         return input.getField(key.column()).name()
                 + (key.descending() ? " DESC" : "")
                 + (key.nullsFirst() ? " NULLS FIRST" : "");
     }
 
-    private void addWindow(Schema input, int timeColumn, long slide, long size) {
+    private void addWindow(Schema input, int timeColumn, long slide, long size, boolean cumulative) {
         addAttribute("time", input.getField(timeColumn).name());
         addAttribute("size", formatDuration(size));
-        addAttribute("slide", slide == size ? "" : formatDuration(slide));
+        addAttribute(cumulative ? "step" : "slide", slide == size ? "" : formatDuration(slide));
     }
 
     private void addTimeAndKeys(Schema input, TimeColumn time, List<Integer> keys) {

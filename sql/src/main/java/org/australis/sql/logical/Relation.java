@@ -1,6 +1,7 @@
 package org.australis.sql.logical;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.australis.core.schema.TableDefinition;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
@@ -36,8 +37,9 @@ public sealed interface Relation {
         }
     }
 
-    /** TUMBLE or HOP. It appends window_start and window_end. */
-    record Window(Relation input, Expression time, long slide, long size, Position position) implements Relation {
+    /** TUMBLE, HOP or CUMULATE, whose step is {@code slide}. It appends window_start and window_end. */
+    record Window(Relation input, Expression time, long slide, long size, boolean cumulative, Position position)
+            implements Relation {
         @Override
         public int getColumnCount() {
             return input.getColumnCount() + PlanNode.WINDOW_FIELDS.size();
@@ -50,6 +52,38 @@ public sealed interface Relation {
         @Override
         public int getColumnCount() {
             return input.getColumnCount() + PlanNode.WINDOW_FIELDS.size();
+        }
+    }
+
+    /** CLUSTER. It appends cluster_id, window_start and window_end. */
+    record Cluster(
+            Relation input,
+            Expression time,
+            List<Expression> keys,
+            long gap,
+            Expression value,
+            Expression.Literal tolerance,
+            long maxDuration,
+            Position position)
+            implements Relation {
+        @Override
+        public int getColumnCount() {
+            return input.getColumnCount() + 1 + PlanNode.WINDOW_FIELDS.size();
+        }
+    }
+
+    /** THROTTLE. {@code order} ranks the rows that have equal times. */
+    record Throttle(
+            Relation input,
+            Expression time,
+            List<Expression> keys,
+            List<Ordering> order,
+            long holdOff,
+            Position position)
+            implements Relation {
+        @Override
+        public int getColumnCount() {
+            return input.getColumnCount();
         }
     }
 
@@ -70,12 +104,17 @@ public sealed interface Relation {
         }
     }
 
-    /** Appends ROW_NUMBER. */
-    record RowNumber(Relation input, List<Expression> keys, List<Ordering> order, Position position)
+    /** Appends the window functions that depend on one order of each partition. */
+    record OrderedOver(
+            Relation input,
+            List<Expression> keys,
+            List<Ordering> order,
+            List<WindowFunction> functions,
+            Position position)
             implements Relation {
         @Override
         public int getColumnCount() {
-            return input.getColumnCount() + 1;
+            return input.getColumnCount() + functions.size();
         }
     }
 
@@ -97,5 +136,9 @@ public sealed interface Relation {
     record Frame(List<Expression> keys, @Nullable Expression time, long preceding) {}
 
     /** One ORDER BY term. */
-    record Ordering(Expression value, boolean descending, boolean nullsFirst) {}
+    record Ordering(Expression value, boolean descending, boolean nullsFirst) {
+        public Ordering mapValue(UnaryOperator<Expression> mapper) {
+            return new Ordering(mapper.apply(value), descending, nullsFirst);
+        }
+    }
 }

@@ -19,8 +19,8 @@ import org.australis.sql.logical.Selection;
 import org.australis.sql.time.RowTimes;
 
 /**
- * Plans GROUP BY. Grouping by the windows of a TUMBLE or HOP directly below uses shared panes. Any other grouping needs a
- * time column among its keys.
+ * Plans GROUP BY. Grouping by the windows of a TUMBLE, HOP or CUMULATE directly below uses shared panes. Any other
+ * grouping needs a time column among its keys.
  */
 final class AggregatePlanner {
     private static final int WINDOW_COLUMN_COUNT = PlanNode.WINDOW_FIELDS.size();
@@ -83,7 +83,9 @@ final class AggregatePlanner {
                             .anyMatch(RowTimes::isUsableDuration)
                     && identifiesWindow(call.arguments().getFirst(), window);
         }
-        return !isRowValue(key, window);
+        // Cumulative windows share their start, so only the end identifies one.
+        int firstIdentifyingColumn = window.input().getColumnCount() + (window.cumulative() ? 1 : 0);
+        return key instanceof ColumnReference column && column.index() >= firstIdentifyingColumn;
     }
 
     private static boolean isRowValue(Expression expression, Relation.Window window) {
@@ -121,7 +123,9 @@ final class AggregatePlanner {
                 window.size(),
                 delay,
                 columns.getIndexes(rowKeys),
-                columns.createCalls(aggregate.aggregations(), input.schema()));
+                columns.createCalls(aggregate.aggregations(), input.schema()),
+                true,
+                window.cumulative());
 
         List<Expression> outputs = Expressions.referenceColumns(node.schema());
         List<Expression> keyValues = Lists.map(

@@ -9,9 +9,11 @@ import org.australis.core.schema.Schema;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Expression.ColumnReference;
+import org.australis.engine.plan.SortKey;
 import org.australis.sql.logical.Aggregation;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 
 /** The columns that an operator requests from one input: the input columns that are used, then computed operands. */
@@ -67,6 +69,10 @@ final class InputColumns {
 
     Expression mapExpression(Expression expression) {
         return Expressions.mapColumnIndexes(expression, this::mapOutputIndex);
+    }
+
+    List<SortKey> createSortKeys(List<Relation.Ordering> order) {
+        return Lists.map(order, term -> new SortKey(getIndex(term.value()), term.descending(), term.nullsFirst()));
     }
 
     List<AggregateCall> createCalls(List<Aggregation> aggregations, Schema input) {

@@ -49,7 +49,9 @@ public final class OperatorPlanner {
             case Relation.Window window -> new WindowPlanner(this).planWindow(window, request);
             case Relation.Session session -> new WindowPlanner(this).planSession(session, request);
             case Relation.Over over -> new WindowPlanner(this).planOver(over, request);
-            case Relation.RowNumber rowNumber -> new TopNPlanner(this).planTopN(rowNumber, request);
+            case Relation.Cluster cluster -> new WindowPlanner(this).planCluster(cluster, request);
+            case Relation.Throttle throttle -> new WindowPlanner(this).planThrottle(throttle, request);
+            case Relation.OrderedOver over -> new OrderedOverPlanner(this).planOver(over, request);
             case Relation.Aggregate aggregate -> new AggregatePlanner(this).planAggregate(aggregate, request);
             case Relation.Join join -> new JoinPlanner(this).planJoin(join, request);
         };

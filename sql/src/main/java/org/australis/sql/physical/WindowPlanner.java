@@ -1,7 +1,6 @@
 package org.australis.sql.physical;
 
 import static org.australis.sql.physical.OperatorPlanner.applySelection;
-import static org.australis.sql.physical.OperatorPlanner.listKeyConjuncts;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +14,7 @@ import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 
-/** Plans the operators that append columns to each row: TUMBLE, HOP, SESSION and OVER. */
+/** Plans the table functions, and OVER with a time range or a whole partition. */
 final class WindowPlanner {
     private final OperatorPlanner planner;
 
@@ -33,44 +32,59 @@ final class WindowPlanner {
         TimeColumn time =
                 planner.requireTimeColumn(input, columns.getIndex(window.time()), "a window", window.position());
         return applySelection(
-                new PlanNode.WindowAssign(input, time.index(), window.slide(), window.size()),
+                new PlanNode.WindowAssign(
+                        input, time.index(), window.slide(), window.size(), true, window.cumulative()),
                 remainder.mapExpressions(columns::mapExpression));
     }
 
     PlanNode planSession(Relation.Session session, Selection request) {
-        List<Expression> pushed = listKeyConjuncts(request.conjuncts(), session.keys());
-        Selection remainder = request.removeConjuncts(pushed);
-        InputColumns columns = new InputColumns(
-                session.input().getColumnCount(),
-                remainder.listExpressions(),
-                Lists.concatenate(session.keys(), List.of(session.time())));
-        PlanNode input = planner.planRelation(session.input(), columns.createSelection(pushed));
-        TimeColumn time =
-                planner.requireTimeColumn(input, columns.getIndex(session.time()), "SESSION", session.position());
-        return applySelection(
-                new PlanNode.SessionAssign(input, time, columns.getIndexes(session.keys()), session.gap()),
-                remainder.mapExpressions(columns::mapExpression));
+        PartitionedInput input =
+                PartitionedInput.planInput(planner, session.input(), session.keys(), List.of(session.time()), request);
+        TimeColumn time = input.requireTimeColumn(planner, session.time(), "SESSION", session.position());
+        return input.applyRemainder(new PlanNode.SessionAssign(input.node(), time, input.keys(), session.gap()));
+    }
+
+    PlanNode planCluster(Relation.Cluster cluster, Selection request) {
+        PartitionedInput input = PartitionedInput.planInput(
+                planner, cluster.input(), cluster.keys(), List.of(cluster.time(), cluster.value()), request);
+        TimeColumn time = input.requireTimeColumn(planner, cluster.time(), "CLUSTER", cluster.position());
+        return input.applyRemainder(new PlanNode.ClusterAssign(
+                input.node(),
+                time,
+                input.keys(),
+                cluster.gap(),
+                input.columns().getIndex(cluster.value()),
+                cluster.tolerance(),
+                cluster.maxDuration()));
+    }
+
+    PlanNode planThrottle(Relation.Throttle throttle, Selection request) {
+        List<Expression> operands =
+                Lists.concatenate(List.of(throttle.time()), Lists.map(throttle.order(), Relation.Ordering::value));
+        PartitionedInput input =
+                PartitionedInput.planInput(planner, throttle.input(), throttle.keys(), operands, request);
+        TimeColumn time = input.requireTimeColumn(planner, throttle.time(), "THROTTLE", throttle.position());
+        return input.applyRemainder(new PlanNode.Throttle(
+                input.node(),
+                time,
+                input.keys(),
+                input.columns().createSortKeys(throttle.order()),
+                throttle.holdOff()));
     }
 
     PlanNode planOver(Relation.Over over, Selection request) {
         Relation.Frame frame = over.frame();
-        List<Expression> pushed = listKeyConjuncts(request.conjuncts(), frame.keys());
-        Selection remainder = request.removeConjuncts(pushed);
-        List<Expression> operands = new ArrayList<>(frame.keys());
-        operands.addAll(Aggregation.listArguments(over.aggregations()));
+        List<Expression> operands = new ArrayList<>(Aggregation.listArguments(over.aggregations()));
         if (frame.time() != null) {
             operands.add(frame.time());
         }
-        InputColumns columns = new InputColumns(over.input().getColumnCount(), remainder.listExpressions(), operands);
-        PlanNode input = planner.planRelation(over.input(), columns.createSelection(pushed));
-        List<Integer> keys = columns.getIndexes(frame.keys());
+        PartitionedInput input = PartitionedInput.planInput(planner, over.input(), frame.keys(), operands, request);
         // A whole partition is the frame of the rows with the same value of its time key.
         TimeColumn time = frame.time() == null
-                ? planner.requireTimeKey(input, keys, "PARTITION BY", over.position())
-                : planner.requireTimeColumn(input, columns.getIndex(frame.time()), "OVER", over.position());
-        List<AggregateCall> calls = columns.createCalls(over.aggregations(), input.schema());
-        return applySelection(
-                new PlanNode.Over(input, time, keys, frame.preceding(), calls),
-                remainder.mapExpressions(columns::mapExpression));
+                ? planner.requireTimeKey(input.node(), input.keys(), "PARTITION BY", over.position())
+                : input.requireTimeColumn(planner, frame.time(), "OVER", over.position());
+        List<AggregateCall> calls =
+                input.columns().createCalls(over.aggregations(), input.node().schema());
+        return input.applyRemainder(new PlanNode.Over(input.node(), time, input.keys(), frame.preceding(), calls));
     }
 }

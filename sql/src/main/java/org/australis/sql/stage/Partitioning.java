@@ -88,6 +88,11 @@ final class Partitioning {
                 column < node.inputs().getFirst().schema().size() ? List.of(column) : null;
             case PlanNode.SessionAssign session ->
                 findKey(session.keys(), session.keys().indexOf(column));
+            case PlanNode.ClusterAssign cluster ->
+                findKey(cluster.keys(), cluster.keys().indexOf(column));
+            case PlanNode.Throttle throttle ->
+                findKey(throttle.keys(), throttle.keys().indexOf(column));
+            case PlanNode.OrderedOver over -> findKey(over.keys(), over.keys().indexOf(column));
             case PlanNode.TopN topN -> findKey(topN.keys(), topN.keys().indexOf(column));
             case PlanNode.Over over -> findKey(over.keys(), over.keys().indexOf(column));
             case PlanNode.WindowAggregate aggregate -> findKey(aggregate.keys(), column - WINDOW_COLUMN_COUNT);

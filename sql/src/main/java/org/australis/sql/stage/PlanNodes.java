@@ -49,15 +49,34 @@ final class PlanNodes {
             case PlanNode.Calc calc -> new PlanNode.Calc(input, calc.predicate(), calc.projections(), calc.schema());
             case PlanNode.WindowAssign window ->
                 new PlanNode.WindowAssign(
-                        input, window.timeColumn(), window.slide(), window.size(), window.omitsEarlyWindows());
+                        input,
+                        window.timeColumn(),
+                        window.slide(),
+                        window.size(),
+                        window.omitsEarlyWindows(),
+                        window.cumulative());
             case PlanNode.SessionAssign session ->
                 new PlanNode.SessionAssign(input, session.time(), session.keys(), session.gap());
+            case PlanNode.ClusterAssign cluster ->
+                new PlanNode.ClusterAssign(
+                        input,
+                        cluster.time(),
+                        cluster.keys(),
+                        cluster.gap(),
+                        cluster.valueColumn(),
+                        cluster.tolerance(),
+                        cluster.maxDuration());
+            case PlanNode.Throttle throttle ->
+                new PlanNode.Throttle(input, throttle.time(), throttle.keys(), throttle.order(), throttle.holdOff());
+            case PlanNode.OrderedOver over ->
+                new PlanNode.OrderedOver(input, over.time(), over.keys(), over.order(), over.calls());
             case PlanNode.WindowAggregate aggregate ->
                 copyAggregate(aggregate, input, aggregate.phase(), aggregate.timeColumn(), aggregate.keys());
             case PlanNode.GroupAggregate aggregate ->
                 new PlanNode.GroupAggregate(input, aggregate.time(), aggregate.keys(), aggregate.calls());
             case PlanNode.TopN topN ->
-                new PlanNode.TopN(input, topN.time(), topN.keys(), topN.order(), topN.limit(), topN.emitRank());
+                new PlanNode.TopN(
+                        input, topN.time(), topN.keys(), topN.order(), topN.limit(), topN.emitRank(), topN.ranking());
             case PlanNode.Over over ->
                 new PlanNode.Over(input, over.time(), over.keys(), over.preceding(), over.calls());
             case PlanNode.IntervalJoin join ->
@@ -99,6 +118,7 @@ final class PlanNodes {
                 aggregate.delay(),
                 keys,
                 aggregate.calls(),
-                aggregate.omitsEarlyWindows());
+                aggregate.omitsEarlyWindows(),
+                aggregate.cumulative());
     }
 }

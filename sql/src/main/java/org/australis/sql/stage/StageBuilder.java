@@ -126,7 +126,8 @@ final class StageBuilder {
 
     /** Each region sends its own first rows. They all arrive at the partition's result time. */
     private Subtree splitTopN(PlanNode.TopN topN, List<Integer> keys) {
-        PlanNode partial = new PlanNode.TopN(topN.input(), topN.time(), topN.keys(), topN.order(), topN.limit(), false);
+        PlanNode partial = new PlanNode.TopN(
+                topN.input(), topN.time(), topN.keys(), topN.order(), topN.limit(), false, topN.ranking());
         QueryPlan.StageInput scan = planner.addScan(partial, times.computeLookback(topN), keys);
         return new Subtree(PlanNodes.replaceInputs(topN, List.of(addPort(scan, partial.schema()))), 0);
     }

@@ -53,6 +53,13 @@ final class StartPlanner {
         long lookback = switch (node) {
             case PlanNode.SessionAssign session ->
                 computeColumnLookback(session.input(), session.time().index(), session.gap());
+            case PlanNode.ClusterAssign cluster ->
+                computeColumnLookback(cluster.input(), cluster.time().index(), cluster.gap());
+            case PlanNode.Throttle throttle ->
+                computeColumnLookback(throttle.input(), throttle.time().index(), 0);
+            case PlanNode.OrderedOver over
+            when !over.hasTimeKey() ->
+                computeColumnLookback(over.input(), over.time().index(), 0);
             case PlanNode.WindowAssign window
             when window.omitsEarlyWindows() -> computeColumnLookback(window.input(), window.timeColumn(), 0);
             case PlanNode.WindowAggregate window
@@ -105,6 +112,7 @@ final class StartPlanner {
             when port == 0 -> mapKeys(keys, key -> key < leftCount ? key : NO_COLUMN);
             case PlanNode.IntervalJoin join
             when join.type() == JoinType.INNER -> mapKeys(keys, key -> key >= leftCount ? key - leftCount : NO_COLUMN);
+            case PlanNode.OrderedOver over -> restrictKeys(over.keys(), keys);
             case PlanNode.TopN topN -> restrictKeys(topN.keys(), keys);
             case PlanNode.Over over ->
                 restrictKeys(
@@ -147,7 +155,8 @@ final class StartPlanner {
 
     private static PlanNode keepEarlyWindows(PlanNode node) {
         if (node instanceof PlanNode.WindowAssign window) {
-            return new PlanNode.WindowAssign(window.input(), window.timeColumn(), window.slide(), window.size(), false);
+            return new PlanNode.WindowAssign(
+                    window.input(), window.timeColumn(), window.slide(), window.size(), false, window.cumulative());
         }
         PlanNode.WindowAggregate window = (PlanNode.WindowAggregate) node;
         return new PlanNode.WindowAggregate(
@@ -159,6 +168,7 @@ final class StartPlanner {
                 window.delay(),
                 window.keys(),
                 window.calls(),
-                false);
+                false,
+                window.cumulative());
     }
 }

@@ -46,7 +46,12 @@ public final class TimeAnalysis {
             }
             case PlanNode.Union union -> RowTimes.mergeAlternatives(Lists.map(union.inputs(), this::getTimes));
             case PlanNode.WindowAssign window ->
-                assignWindows(getTimes(window.input()), window.timeColumn(), window.slide(), window.size());
+                assignWindows(
+                        getTimes(window.input()),
+                        window.timeColumn(),
+                        window.slide(),
+                        window.size(),
+                        window.cumulative());
             case PlanNode.SessionAssign session -> assignSessions(session);
             case PlanNode.WindowAggregate aggregate -> {
                 int start = aggregate.input().schema().size();
@@ -55,7 +60,8 @@ public final class TimeAnalysis {
                                 getTimes(aggregate.input()),
                                 aggregate.timeColumn(),
                                 aggregate.slide(),
-                                aggregate.size()),
+                                aggregate.size(),
+                                aggregate.cumulative()),
                         new TimeColumn(start + 1, aggregate.delay()),
                         Lists.concatenate(List.of(start, start + 1), aggregate.keys()),
                         aggregate.calls(),
@@ -66,19 +72,24 @@ public final class TimeAnalysis {
             case PlanNode.Over over ->
                 groupRows(
                         getTimes(over.input()), over.time(), listColumns(over.input()), over.calls(), over.preceding());
-            case PlanNode.TopN topN ->
-                padColumns(
-                        groupRows(getTimes(topN.input()), topN.time(), listColumns(topN.input()), List.of(), 0), topN);
+            case PlanNode.ClusterAssign cluster -> assignClusters(cluster);
+            case PlanNode.TopN topN -> delayRows(topN, topN.time());
+            case PlanNode.Throttle throttle -> delayRows(throttle, throttle.time());
+            case PlanNode.OrderedOver over -> delayRows(over, over.time());
             case PlanNode.IntervalJoin join -> joinRows(join);
             case PlanNode.ReferenceJoin join -> padColumns(getTimes(join.input()), join);
         };
     }
 
-    private static RowTimes assignWindows(RowTimes input, int timeColumn, long slide, long size) {
+    private static RowTimes assignWindows(RowTimes input, int timeColumn, long slide, long size, boolean cumulative) {
         RowTimes times = input.copy();
         TimeBounds bounds = times.getBounds();
-        int start = bounds.addRelative(times.getVariable(timeColumn), 1 - size, 0, slide);
-        List<Integer> windowVariables = List.of(start, bounds.addShifted(start, size));
+        int start = bounds.addRelative(times.getVariable(timeColumn), 1 - size, 0, cumulative ? size : slide);
+        int end = cumulative ? bounds.addRelative(start, slide, size, slide) : bounds.addShifted(start, size);
+        if (cumulative) {
+            bounds.addConstraint(times.getVariable(timeColumn), end, -1);
+        }
+        List<Integer> windowVariables = List.of(start, end);
         return times.selectVariables(
                 Lists.concatenate(times.listColumnVariables(), windowVariables), times.listResultVariables());
     }
@@ -95,6 +106,28 @@ public final class TimeAnalysis {
         int result = bounds.addShifted(end, session.time().maxOffset());
         return times.selectVariables(
                 Lists.concatenate(times.listColumnVariables(), List.of(start, end)), List.of(result));
+    }
+
+    /** The maximum duration keeps the time columns of the input bounded. */
+    private RowTimes assignClusters(PlanNode.ClusterAssign cluster) {
+        RowTimes times = getTimes(cluster.input()).copy();
+        TimeBounds bounds = times.getBounds();
+        int time = times.getVariable(cluster.time().index());
+        long grid = bounds.getGrid(time);
+        long endGrid = Timestamps.computeGcd(grid, Timestamps.computeGcd(cluster.gap(), cluster.maxDuration()));
+        int start = bounds.addRelative(time, 1 - cluster.maxDuration(), 0, grid);
+        int end = bounds.addRelative(
+                start, Math.min(cluster.gap(), cluster.maxDuration()), cluster.maxDuration(), endGrid);
+        bounds.addConstraint(time, end, -1);
+        return times.selectVariables(
+                Lists.concatenate(times.listColumnVariables(), List.of(UNTRACKED, start, end)),
+                List.of(bounds.addShifted(end, cluster.time().maxOffset())));
+    }
+
+    /** Derives the output of an operator that passes on input rows when the column {@code time} is complete. */
+    private RowTimes delayRows(PlanNode node, TimeColumn time) {
+        PlanNode input = node.inputs().getFirst();
+        return padColumns(groupRows(getTimes(input), time, listColumns(input), List.of(), 0), node);
     }
 
     /** Derives the output of an operator that emits {@code columns} and aggregates when the column {@code time} is complete. */
@@ -166,7 +199,9 @@ public final class TimeAnalysis {
                     PlanNode.Union _,
                     PlanNode.WindowAssign _,
                     PlanNode.ReferenceJoin _ -> 0;
-            case PlanNode.SessionAssign _ -> Timestamps.END;
+            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _ -> Timestamps.END;
+            case PlanNode.OrderedOver over ->
+                over.hasTimeKey() ? computeOffsetRange(over.input(), over.time()) : Timestamps.END;
             case PlanNode.WindowAggregate aggregate ->
                 aggregate.size()
                         + aggregate.delay()

@@ -5,54 +5,21 @@ import java.math.RoundingMode;
 import java.util.List;
 import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
-import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.ScalarFunction;
-import org.australis.engine.plan.SortKey;
-import org.australis.engine.plan.TimeColumn;
-import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Literals;
-import org.australis.sql.logical.Relation;
-import org.australis.sql.logical.Selection;
 
-/** Plans ROW_NUMBER, whose filter must limit it to the first rows of each partition. */
-final class TopNPlanner {
-    private static final int MAX_LIMIT = 100_000;
+/** Derives the N of a top-N from the filter on its rank column. */
+final class RankLimit {
     private static final long NO_LIMIT = Long.MAX_VALUE;
 
-    private final OperatorPlanner planner;
+    private RankLimit() {}
 
-    TopNPlanner(OperatorPlanner planner) {
-        this.planner = planner;
-    }
-
-    PlanNode planTopN(Relation.RowNumber rowNumber, Selection request) {
-        int inputCount = rowNumber.input().getColumnCount();
-        List<Expression> pushed = OperatorPlanner.listKeyConjuncts(request.conjuncts(), rowNumber.keys());
-        Selection remainder = request.removeConjuncts(pushed);
-        InputColumns columns = new InputColumns(
-                inputCount,
-                remainder.listExpressions(),
-                Lists.concatenate(rowNumber.keys(), Lists.map(rowNumber.order(), Relation.Ordering::value)));
-        PlanNode input = planner.planRelation(rowNumber.input(), columns.createSelection(pushed));
-        List<Integer> keys = columns.getIndexes(rowNumber.keys());
-        TimeColumn time = planner.requireTimeKey(input, keys, "PARTITION BY", rowNumber.position());
-        long limit = remainder.conjuncts().stream()
-                .mapToLong(conjunct -> findLimit(conjunct, inputCount))
+    /** Returns a value above which {@code column} cannot satisfy all {@code conjuncts}, or {@code Long.MAX_VALUE}. */
+    static long deriveLimit(List<Expression> conjuncts, int column) {
+        return conjuncts.stream()
+                .mapToLong(conjunct -> findLimit(conjunct, column))
                 .min()
                 .orElse(NO_LIMIT);
-        if (limit > MAX_LIMIT) {
-            throw rowNumber
-                    .position()
-                    .createError(
-                            "ROW_NUMBER is supported as a top-N: filter it with row_number <= N, for a constant N up to "
-                                    + MAX_LIMIT + ", in QUALIFY or in the WHERE of an enclosing query");
-        }
-        List<SortKey> order = Lists.map(
-                rowNumber.order(),
-                term -> new SortKey(columns.getIndex(term.value()), term.descending(), term.nullsFirst()));
-        return OperatorPlanner.applySelection(
-                new PlanNode.TopN(input, time, keys, order, (int) Math.max(limit, 1), true),
-                remainder.mapExpressions(columns::mapExpression));
     }
 
     /** Returns a value above which the column cannot satisfy the predicate. The predicate itself is still evaluated. */

@@ -1,0 +1,2 @@
+/** The hold-off between the rows of a key. */
+package org.australis.engine.throttle;
