@@ -76,6 +76,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
 
     /** Starts TLS on an outgoing connection, and reports the connection once the peer has proved to be {@code nodeName}. */
     void connectTls(SslHandler tlsHandler, String nodeName) {
+        loop.queueNetworkEvent(() -> {
+            if (handler != null) {
+                handler.onVerificationStart();
+            }
+        });
         startTls(tlsHandler).addListener(handshake -> {
             Throwable error = handshake.cause();
             if (certifiedName.equals(nodeName)) {

@@ -36,6 +36,9 @@ public interface Transport {
 
     /** Receives the events of one connection. */
     interface Handler {
+        /** The network path works, and a TLS handshake has begun, which must finish before {@link #onConnect}. */
+        default void onVerificationStart() {}
+
         /** The outgoing connection is established, so frames can be sent. Not called for an accepted connection. */
         void onConnect();
 

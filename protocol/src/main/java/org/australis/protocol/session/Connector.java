@@ -24,6 +24,12 @@ final class Connector {
     /** One attempt is kept this long, so that a very slow link still connects. */
     private static final long OLDEST_ATTEMPT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
 
+    /**
+     * No attempt starts for this long after one has begun its TLS handshake. The path works, so more attempts would only add
+     * handshakes to a node that is already slow. See journal/security.md.
+     */
+    private static final long VERIFICATION_HOLD_NANOS = 3 * Timestamps.SECOND;
+
     private static final long RELAY_DELAY_NANOS = Timestamps.SECOND;
     private static final long TUNNEL_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
     /** A tunnel may connect because the split has just healed. It then loses to the next direct attempt. */
@@ -67,12 +73,16 @@ final class Connector {
     /** Starts a direct attempt if one is due. {@code relayed} says that a tunnel is in use meanwhile. */
     void connectDirectly(long now, boolean relayed) {
         for (int index = directAttempts.size() - 1; index >= 0; index--) {
-            long timeoutNanos = index == 0 ? OLDEST_ATTEMPT_TIMEOUT_NANOS : ATTEMPT_TIMEOUT_NANOS;
+            long timeoutNanos = index == 0 || directAttempts.get(index).verificationStartTime != Long.MIN_VALUE
+                    ? OLDEST_ATTEMPT_TIMEOUT_NANOS
+                    : ATTEMPT_TIMEOUT_NANOS;
             if (now - directAttempts.get(index).startTime > timeoutNanos) {
                 directAttempts.remove(index).connection.close();
             }
         }
-        if (now >= nextAttemptTime) {
+        if (now >= nextAttemptTime
+                && directAttempts.stream()
+                        .noneMatch(attempt -> now < attempt.verificationStartTime + VERIFICATION_HOLD_NANOS)) {
             nextAttemptTime = now + (relayed ? RELAYED_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
             unansweredSinceTime = Math.min(unansweredSinceTime, now);
             directAttempts.add(new Attempt(now, null));
@@ -134,6 +144,7 @@ final class Connector {
         private final long startTime;
         private final @Nullable String relayName;
         private final Transport.Connection connection;
+        private long verificationStartTime = Long.MIN_VALUE;
         private long connectTime = Long.MAX_VALUE;
         private @Nullable Link link;
 
@@ -146,6 +157,18 @@ final class Connector {
             connection = firstHop == null
                     ? messenger.openConnection(nodeName, this)
                     : new Tunnel(messenger, firstHop, nodeName, trafficClass, this);
+        }
+
+        @Override
+        public void onVerificationStart() {
+            verificationStartTime = messenger.getClock().monotonicNanos();
+            unansweredSinceTime = Long.MAX_VALUE;
+            for (Attempt attempt : List.copyOf(directAttempts)) {
+                if (attempt.verificationStartTime == Long.MIN_VALUE) {
+                    directAttempts.remove(attempt);
+                    attempt.connection.close();
+                }
+            }
         }
 
         @Override

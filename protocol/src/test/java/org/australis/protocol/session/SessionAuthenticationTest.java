@@ -3,8 +3,12 @@ package org.australis.protocol.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
@@ -90,6 +94,39 @@ class SessionAuthenticationTest {
                 .hasFieldOrPropertyWithValue("code", AustralisException.Code.UNAUTHORIZED);
         assertThatThrownBy(() -> target.authenticator().authenticateClient("6.secret"))
                 .hasFieldOrPropertyWithValue("code", AustralisException.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void slowTlsHandshakeIsNeitherRacedNorAbandoned() {
+        Environment base = world.addProcess("dialer", "region-a").start();
+        List<String> dialedNodes = new ArrayList<>();
+        Transport slowTransport = new Transport() {
+            @Override
+            public Connection connect(String nodeName, Handler handler) {
+                dialedNodes.add(nodeName);
+                base.scheduler().execute(handler::onVerificationStart);
+                Scheduler.Timer handshake = base.scheduler().schedule(5 * Timestamps.SECOND, handler::onConnect);
+                return new Connection() {
+                    @Override
+                    public void send(byte[] frame) {}
+
+                    @Override
+                    public void close() {
+                        handshake.cancel();
+                    }
+                };
+            }
+
+            @Override
+            public void listen(Function<Connection, Handler> acceptor) {}
+        };
+        Environment environment = new Environment(
+                base.clock(), base.scheduler(), slowTransport, base.storage(), base.bootMemory(), base.random());
+        Session session = Endpoints.createClient("dialer", "region-a", target.config(), environment, TestNetwork.TOKEN)
+                .messenger()
+                .connect("b", Service.FEED, TrafficClass.LIVE, new RecordingHandler());
+        world.runUntil(session::isOpen, 6 * Timestamps.SECOND);
+        assertThat(dialedNodes).containsExactly("b", "b");
     }
 
     @Test
