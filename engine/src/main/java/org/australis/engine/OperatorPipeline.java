@@ -10,6 +10,8 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
+import org.australis.engine.operator.SelectionReader;
+import org.australis.engine.state.RowSelection;
 
 /** Pushes batches through one instance of an {@link OperatorGraph}, and enforces its memory quota. */
 final class OperatorPipeline implements Pipeline {
@@ -31,7 +33,36 @@ final class OperatorPipeline implements Pipeline {
         this.operators = operators;
         this.lastBoundary = lastBoundary;
         for (OperatorGraph.Vertex vertex : graph.vertices()) {
-            outputs.add(batch -> deliverBatch(batch, vertex.consumers()));
+            outputs.add(createOutput(vertex.consumers()));
+        }
+    }
+
+    private Consumer<Batch> createOutput(List<OperatorGraph.Edge> consumers) {
+        OperatorGraph.Edge edge = consumers.getFirst();
+        return consumers.size() == 1 && !edge.isOutput() && operators[edge.vertex()] instanceof SelectionReader reader
+                ? new SelectionOutput(consumers, reader)
+                : batch -> deliverBatch(batch, consumers);
+    }
+
+    /** The output of an operator whose only consumer also reads selections. */
+    private final class SelectionOutput implements Consumer<Batch>, SelectionReader {
+        private final List<OperatorGraph.Edge> consumers;
+        private final SelectionReader reader;
+
+        SelectionOutput(List<OperatorGraph.Edge> consumers, SelectionReader reader) {
+            this.consumers = consumers;
+            this.reader = reader;
+        }
+
+        @Override
+        public void accept(Batch batch) {
+            deliverBatch(batch, consumers);
+        }
+
+        @Override
+        public void acceptSelection(Batch batch, RowSelection selection) {
+            reader.acceptSelection(batch, selection);
+            checkMemoryQuota();
         }
     }
 

@@ -1,6 +1,7 @@
 package org.australis.core.batch;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.australis.core.schema.PhysicalType;
 import org.jspecify.annotations.Nullable;
 
@@ -42,15 +43,31 @@ public sealed interface Column {
 
         /** Like {@link #gather}, with the values in {@code result}. */
         public Ints gatherInto(int[] result, int[] rows, int count) {
-            for (int index = 0; index < count; index++) {
-                result[index] = values[rows[index]];
-            }
+            gatherValues(rows, count, result, 0);
             return new Ints(result, gatherNulls(nulls, rows, count));
+        }
+
+        void gatherValues(int[] rows, int count, int[] target, int targetOffset) {
+            for (int index = 0; index < count; index++) {
+                target[targetOffset + index] = values[rows[index]];
+            }
         }
     }
 
     /** BIGINT, DECIMAL, TIMESTAMP and INTERVAL values. */
     record Longs(long[] values, boolean @Nullable [] nulls) implements Column {
+        private static final int FILL_BLOCK_LENGTH = 128;
+
+        /** Returns a constant column. Only the optimizing compiler vectorizes a fill, so most of it is copied. */
+        public static Longs repeatValue(long value, int rowCount) {
+            long[] values = new long[rowCount];
+            Arrays.fill(values, 0, Math.min(rowCount, FILL_BLOCK_LENGTH), value);
+            for (int first = FILL_BLOCK_LENGTH; value != 0 && first < rowCount; first += FILL_BLOCK_LENGTH) {
+                System.arraycopy(values, 0, values, first, Math.min(rowCount - first, FILL_BLOCK_LENGTH));
+            }
+            return new Longs(values, null);
+        }
+
         @Override
         public PhysicalType physicalType() {
             return PhysicalType.LONG;
@@ -63,10 +80,14 @@ public sealed interface Column {
 
         /** Like {@link #gather}, with the values in {@code result}. */
         public Longs gatherInto(long[] result, int[] rows, int count) {
-            for (int index = 0; index < count; index++) {
-                result[index] = values[rows[index]];
-            }
+            gatherValues(rows, count, result, 0);
             return new Longs(result, gatherNulls(nulls, rows, count));
+        }
+
+        void gatherValues(int[] rows, int count, long[] target, int targetOffset) {
+            for (int index = 0; index < count; index++) {
+                target[targetOffset + index] = values[rows[index]];
+            }
         }
     }
 
@@ -84,10 +105,14 @@ public sealed interface Column {
 
         /** Like {@link #gather}, with the values in {@code result}. */
         public Doubles gatherInto(double[] result, int[] rows, int count) {
-            for (int index = 0; index < count; index++) {
-                result[index] = values[rows[index]];
-            }
+            gatherValues(rows, count, result, 0);
             return new Doubles(result, gatherNulls(nulls, rows, count));
+        }
+
+        void gatherValues(int[] rows, int count, double[] target, int targetOffset) {
+            for (int index = 0; index < count; index++) {
+                target[targetOffset + index] = values[rows[index]];
+            }
         }
     }
 

@@ -55,8 +55,11 @@ public final class ColumnBuilder {
     public void appendNull() {
         reserve(1);
         allocateNulls()[size] = true;
-        if (type == PhysicalType.BYTES) {
-            offsets[size + 1] = offsets[size];
+        switch (type) {
+            case INT -> ints[size] = 0;
+            case LONG -> longs[size] = 0;
+            case DOUBLE -> doubles[size] = 0;
+            case BYTES -> offsets[size + 1] = offsets[size];
         }
         size++;
     }
@@ -74,6 +77,31 @@ public final class ColumnBuilder {
         } else if (source instanceof Column.Bytes column) {
             appendBytes(column.data(), column.offsets()[row], column.getLength(row));
         }
+    }
+
+    /** Appends the rows {@code rows[0..count)} of a column of the same physical type. */
+    public void appendRows(Column source, int[] rows, int count) {
+        if (source.nulls() != null || type == PhysicalType.BYTES) {
+            for (int index = 0; index < count; index++) {
+                appendRow(source, rows[index]);
+            }
+            return;
+        }
+        reserve(count);
+        if (source instanceof Column.Doubles column) {
+            column.gatherValues(rows, count, doubles, size);
+        } else if (source instanceof Column.Longs column) {
+            column.gatherValues(rows, count, longs, size);
+        } else if (source instanceof Column.Ints column) {
+            column.gatherValues(rows, count, ints, size);
+        }
+        size += count;
+    }
+
+    /** Removes all rows and keeps the arrays, so later rows overwrite the columns that were built before. */
+    public void clear() {
+        size = 0;
+        nulls = null;
     }
 
     /** Appends {@code count} consecutive rows of a column of the same physical type. */

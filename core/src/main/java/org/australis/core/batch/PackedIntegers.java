@@ -7,44 +7,59 @@ import org.australis.core.wire.WireWriter;
 
 /**
  * Frame-of-reference encoding: a base, a byte width, and each value's unsigned offset from the base. With a width of 8,
- * the values are stored as they are. The loops use the buffer's array, because its accessors are slow unless the
- * optimizing compiler inlines them.
+ * the values are stored as they are. Offsets pass through a small array and are copied in bulk, because the buffer's
+ * accessors are slow unless the optimizing compiler inlines them.
  */
 final class PackedIntegers {
+    private static final int BLOCK_LENGTH = 256;
+
     private PackedIntegers() {}
 
     static void writeInts(WireWriter writer, int[] values, int count) {
-        int minimum = Integer.MAX_VALUE;
-        int maximum = Integer.MIN_VALUE;
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, values[index]);
-            maximum = Math.max(maximum, values[index]);
+        int minimum = values[0];
+        int maximum = values[0];
+        if (!Arrays.equals(values, 0, count - 1, values, 1, count)) {
+            for (int index = 0; index < count; index++) {
+                minimum = Math.min(minimum, values[index]);
+                maximum = Math.max(maximum, values[index]);
+            }
         }
         int width = writeHeader(writer, minimum, maximum);
+        if (width == 0) {
+            return;
+        }
         ByteBuffer view = writer.reserve(count * width);
-        byte[] bytes = view.array();
-        int start = view.arrayOffset();
-        for (int index = 0; width > 0 && index < count; index++) {
-            writeOffset(bytes, start, width, index, values[index] - minimum);
+        int[] offsets = new int[Math.min(count, BLOCK_LENGTH)];
+        for (int first = 0; first < count; first += BLOCK_LENGTH) {
+            int length = Math.min(count - first, BLOCK_LENGTH);
+            for (int index = 0; index < length; index++) {
+                offsets[index] = values[first + index] - minimum;
+            }
+            writeOffsets(view, width, first, offsets, length);
         }
     }
 
     static void writeLongs(WireWriter writer, long[] values, int count) {
-        long minimum = Long.MAX_VALUE;
-        long maximum = Long.MIN_VALUE;
-        for (int index = 0; index < count; index++) {
-            minimum = Math.min(minimum, values[index]);
-            maximum = Math.max(maximum, values[index]);
+        long minimum = values[0];
+        long maximum = values[0];
+        if (!Arrays.equals(values, 0, count - 1, values, 1, count)) {
+            for (int index = 0; index < count; index++) {
+                minimum = Math.min(minimum, values[index]);
+                maximum = Math.max(maximum, values[index]);
+            }
         }
         int width = writeHeader(writer, minimum, maximum);
         ByteBuffer view = writer.reserve(count * width);
         if (width == Long.BYTES) {
             view.asLongBuffer().put(values, 0, count);
         } else if (width > 0) {
-            byte[] bytes = view.array();
-            int start = view.arrayOffset();
-            for (int index = 0; index < count; index++) {
-                writeOffset(bytes, start, width, index, (int) (values[index] - minimum));
+            int[] offsets = new int[Math.min(count, BLOCK_LENGTH)];
+            for (int first = 0; first < count; first += BLOCK_LENGTH) {
+                int length = Math.min(count - first, BLOCK_LENGTH);
+                for (int index = 0; index < length; index++) {
+                    offsets[index] = (int) (values[first + index] - minimum);
+                }
+                writeOffsets(view, width, first, offsets, length);
             }
         }
     }
@@ -55,13 +70,12 @@ final class PackedIntegers {
         ByteBuffer view = reader.readView((long) count * width);
         int[] values = new int[count];
         if (width > 0) {
-            byte[] bytes = view.array();
-            int start = view.arrayOffset();
-            for (int index = 0; index < count; index++) {
-                values[index] = base + readOffset(bytes, start, width, index);
+            readOffsets(view, width, 0, values, count);
+        }
+        if (base != 0) {
+            for (int index = 0; index < values.length; index++) {
+                values[index] += base;
             }
-        } else if (base != 0) {
-            Arrays.fill(values, base);
         }
         return values;
     }
@@ -70,17 +84,21 @@ final class PackedIntegers {
         long base = reader.readLong();
         int width = readWidth(reader, Long.BYTES);
         ByteBuffer view = reader.readView((long) count * width);
+        if (width == 0) {
+            return Column.Longs.repeatValue(base, count).values();
+        }
         long[] values = new long[count];
         if (width == Long.BYTES) {
             view.asLongBuffer().get(values);
-        } else if (width > 0) {
-            byte[] bytes = view.array();
-            int start = view.arrayOffset();
-            for (int index = 0; index < count; index++) {
-                values[index] = base + Integer.toUnsignedLong(readOffset(bytes, start, width, index));
+            return values;
+        }
+        int[] offsets = new int[Math.min(count, BLOCK_LENGTH)];
+        for (int first = 0; first < count; first += BLOCK_LENGTH) {
+            int length = Math.min(count - first, BLOCK_LENGTH);
+            readOffsets(view, width, first, offsets, length);
+            for (int index = 0; index < length; index++) {
+                values[first + index] = base + (offsets[index] & 0xFFFF_FFFFL);
             }
-        } else if (base != 0) {
-            Arrays.fill(values, base);
         }
         return values;
     }
@@ -96,8 +114,13 @@ final class PackedIntegers {
         int width = readWidth(reader, Integer.BYTES);
         ByteBuffer view = reader.readView((long) count * width);
         long sum = (long) base * count;
-        for (int index = 0; width > 0 && index < count; index++) {
-            sum += readOffset(view.array(), view.arrayOffset(), width, index);
+        int[] offsets = new int[Math.min(count, BLOCK_LENGTH)];
+        for (int first = 0; width > 0 && first < count; first += BLOCK_LENGTH) {
+            int length = Math.min(count - first, BLOCK_LENGTH);
+            readOffsets(view, width, first, offsets, length);
+            for (int index = 0; index < length; index++) {
+                sum += offsets[index];
+            }
         }
         return sum;
     }
@@ -119,28 +142,38 @@ final class PackedIntegers {
         return width;
     }
 
-    /** Writes a little-endian element of {@code width} 1, 2 or 4 to the sequence that begins at {@code start}. */
-    private static void writeOffset(byte[] bytes, int start, int width, int index, int offset) {
-        int position = start + index * width;
-        bytes[position] = (byte) offset;
-        if (width > 1) {
-            bytes[position + 1] = (byte) (offset >> 8);
-        }
-        if (width > 2) {
-            bytes[position + 2] = (byte) (offset >> 16);
-            bytes[position + 3] = (byte) (offset >> 24);
+    /** Writes {@code length} little-endian elements of {@code width} 1, 2 or 4, from the element {@code first} on. */
+    private static void writeOffsets(ByteBuffer view, int width, int first, int[] offsets, int length) {
+        byte[] bytes = view.array();
+        int start = view.arrayOffset() + first * width;
+        if (width == 1) {
+            for (int index = 0; index < length; index++) {
+                bytes[start + index] = (byte) offsets[index];
+            }
+        } else if (width == 2) {
+            for (int index = 0; index < length; index++) {
+                int offset = offsets[index];
+                bytes[start + 2 * index] = (byte) offset;
+                bytes[start + 2 * index + 1] = (byte) (offset >> 8);
+            }
+        } else {
+            view.asIntBuffer().put(first, offsets, 0, length);
         }
     }
 
-    private static int readOffset(byte[] bytes, int start, int width, int index) {
-        int position = start + index * width;
-        int offset = bytes[position] & 0xFF;
-        if (width > 1) {
-            offset |= (bytes[position + 1] & 0xFF) << 8;
+    private static void readOffsets(ByteBuffer view, int width, int first, int[] offsets, int length) {
+        byte[] bytes = view.array();
+        int start = view.arrayOffset() + first * width;
+        if (width == 1) {
+            for (int index = 0; index < length; index++) {
+                offsets[index] = bytes[start + index] & 0xFF;
+            }
+        } else if (width == 2) {
+            for (int index = 0; index < length; index++) {
+                offsets[index] = (bytes[start + 2 * index] & 0xFF) | (bytes[start + 2 * index + 1] & 0xFF) << 8;
+            }
+        } else {
+            view.asIntBuffer().get(first, offsets, 0, length);
         }
-        if (width > 2) {
-            offset |= (bytes[position + 2] & 0xFF) << 16 | bytes[position + 3] << 24;
-        }
-        return offset;
     }
 }

@@ -7,18 +7,17 @@ import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.PartialAggregateLayout;
 
 /**
- * One {@link PartialAggregateLayout.State} for all groups of a table, in arrays indexed by group id. In each method,
- * row {@code i} of the input belongs to group {@code groups[i]}.
+ * One {@link PartialAggregateLayout.State} for all groups of a table, in arrays indexed by group id.
  */
 interface Accumulator {
     /** Makes room for the group ids below {@code capacity}, which is at least the previous capacity. */
     void resize(int capacity);
 
     /** Adds input rows. */
-    void addValues(int[] groups, Batch batch, int argument);
+    void addValues(GroupedRows input, Batch batch, int argument);
 
     /** Merges exported states, whose columns start at {@code firstColumn}. */
-    void mergeStates(int[] groups, Batch states, int firstColumn);
+    void mergeStates(GroupedRows input, Batch states, int firstColumn);
 
     /** Returns the state columns of the layout. They share no mutable array with this accumulator. */
     List<Column> exportStates(int groupCount);

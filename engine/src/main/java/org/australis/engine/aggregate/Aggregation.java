@@ -15,6 +15,7 @@ import org.australis.engine.state.KeyTable;
  * @param stateKeys the key columns of a state batch
  * @param firstStateColumns the first column of each state in a state batch
  * @param inputColumns the keys and arguments, each once
+ * @param hasFixedWidthInput whether none of {@code inputColumns} holds byte strings
  * @param inputIsPartial whether the operator's input is state batches
  */
 record Aggregation(
@@ -25,6 +26,7 @@ record Aggregation(
         List<Integer> stateKeys,
         int[] firstStateColumns,
         int[] inputColumns,
+        boolean hasFixedWidthInput,
         boolean inputIsPartial) {
 
     static Aggregation create(Schema input, List<Integer> keys, List<AggregateCall> calls, boolean inputIsPartial) {
@@ -54,6 +56,9 @@ record Aggregation(
                 stateKeys,
                 firstStateColumns,
                 inputColumns,
+                IntStream.of(inputColumns)
+                        .noneMatch(column ->
+                                !inputIsPartial && input.getType(column).physicalType() == PhysicalType.BYTES),
                 inputIsPartial);
     }
 }

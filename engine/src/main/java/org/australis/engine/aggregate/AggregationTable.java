@@ -13,6 +13,9 @@ import org.australis.engine.plan.PartialAggregateLayout.StateKind;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.BucketState;
 import org.australis.engine.state.KeyTable;
+import org.australis.engine.state.RowSelection;
+import org.australis.engine.state.ScratchArrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one pane or window, and their accumulators. Its state batch (pane start, keys, state columns) is the
@@ -25,20 +28,20 @@ final class AggregationTable implements BucketState {
     /** Smaller tables span so few cache lines that a copy of the input costs more than it saves. */
     private static final int MIN_DEFERRING_CAPACITY = 1024;
 
-    /** Per group of capacity. It limits the deferred rows to about the size of a table with a few aggregates. */
-    private static final long MAX_DEFERRED_BYTES_PER_GROUP = 64;
+    /** Per group of capacity. It limits the deferred rows to about the size of the table. */
+    private static final int DEFERRED_ROWS_PER_GROUP = 2;
 
     private final Aggregation aggregation;
     private final KeyTable groups;
     private final Accumulator[] accumulators;
-    private final DeferredRows deferredRows;
+    private @Nullable DeferredRows deferredRows;
     private int capacity;
     private long errorCount;
 
     AggregationTable(Aggregation aggregation, int expectedGroupCount) {
         this.aggregation = aggregation;
         groups = new KeyTable(aggregation.keyTypes(), expectedGroupCount);
-        deferredRows = new DeferredRows(aggregation.inputColumns());
+
         accumulators = new Accumulator[aggregation.states().size()];
         Arrays.setAll(
                 accumulators, index -> Accumulator.create(aggregation.states().get(index)));
@@ -55,39 +58,56 @@ final class AggregationTable implements BucketState {
     }
 
     @Override
-    public void addRows(Batch batch) {
+    public void addRows(Batch batch, RowSelection selection) {
         if (aggregation.inputIsPartial()) {
-            importState(batch);
-            return;
+            updateGroups(batch, selection, true);
+        } else if (groups.capacity() < MIN_DEFERRING_CAPACITY
+                || selection.count() > groups.capacity() / 2
+                || batch.rowCount() > ScratchArrays.MAX_ROW_COUNT
+                || !aggregation.hasFixedWidthInput()) {
+            updateGroups(batch, selection, false);
+        } else {
+            deferRows(batch, selection);
         }
-        if (groups.capacity() < MIN_DEFERRING_CAPACITY || batch.rowCount() > groups.capacity() / 2) {
-            accumulateRows(batch);
-            return;
-        }
-        deferredRows.addBatch(batch);
-        if (deferredRows.estimateBytes() >= MAX_DEFERRED_BYTES_PER_GROUP * groups.capacity()) {
+    }
+
+    private void deferRows(Batch batch, RowSelection selection) {
+        if (deferredRows == null || !deferredRows.hasRoomFor(selection)) {
             accumulateDeferredRows();
+            int rowCapacity = DEFERRED_ROWS_PER_GROUP * groups.capacity();
+            if (deferredRows == null || deferredRows.getCapacity() < rowCapacity) {
+                deferredRows = new DeferredRows(batch, aggregation.inputColumns(), rowCapacity);
+            }
         }
+        deferredRows.addRows(batch, selection);
     }
 
     private void accumulateDeferredRows() {
-        deferredRows.drainBatches(this::accumulateRows);
+        if (deferredRows != null) {
+            Batch rows = deferredRows.drainRows();
+            RowSelection.forEachBlock(rows.rowCount(), selection -> updateGroups(rows, selection, false));
+        }
     }
 
-    private void accumulateRows(Batch batch) {
-        int[] ids = assignGroups(batch, aggregation.keys());
-        for (int index = 0; index < accumulators.length; index++) {
-            accumulators[index].addValues(
-                    ids, batch, aggregation.states().get(index).argument());
+    private void updateGroups(Batch batch, RowSelection selection, boolean isState) {
+        try (ScratchArrays scratch = new ScratchArrays(selection.count(), false)) {
+            GroupedRows input = new GroupedRows(selection.rows(), scratch.acquireInts(), selection.count());
+            groups.assignIds(batch, isState ? aggregation.stateKeys() : aggregation.keys(), selection, input.groups());
+            resizeAccumulators();
+            for (int index = 0; index < accumulators.length; index++) {
+                if (isState) {
+                    accumulators[index].mergeStates(input, batch, aggregation.firstStateColumns()[index]);
+                } else {
+                    accumulators[index].addValues(
+                            input, batch, aggregation.states().get(index).argument());
+                }
+            }
         }
     }
 
     @Override
     public void importState(Batch state) {
-        int[] ids = assignGroups(state, aggregation.stateKeys());
-        for (int index = 0; index < accumulators.length; index++) {
-            accumulators[index].mergeStates(ids, state, aggregation.firstStateColumns()[index]);
-        }
+        RowSelection.forEachBlock(state.rowCount(), selection -> updateGroups(state, selection, true));
     }
 
     @Override
@@ -116,22 +136,20 @@ final class AggregationTable implements BucketState {
 
     @Override
     public long estimateBytes() {
-        long total = groups.estimateBytes() + deferredRows.estimateBytes();
+        long total = groups.estimateBytes() + (deferredRows == null ? 0 : deferredRows.estimateBytes());
         for (Accumulator accumulator : accumulators) {
             total += accumulator.estimateBytes();
         }
         return total;
     }
 
-    private int[] assignGroups(Batch batch, List<Integer> keys) {
-        int[] ids = groups.assignIds(batch, keys);
+    private void resizeAccumulators() {
         if (groups.capacity() > capacity) {
             capacity = groups.capacity();
             for (Accumulator accumulator : accumulators) {
                 accumulator.resize(capacity);
             }
         }
-        return ids;
     }
 
     private List<Column> buildKeyColumns(long... leadingTimes) {

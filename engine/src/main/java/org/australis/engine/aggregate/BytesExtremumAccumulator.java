@@ -26,26 +26,28 @@ final class BytesExtremumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Batch batch, int argument) {
+    public void addValues(GroupedRows input, Batch batch, int argument) {
         Column.Bytes values = (Column.Bytes) batch.getColumn(argument);
-        for (int row = 0; row < groups.length; row++) {
+        for (int index = 0; index < input.count(); index++) {
+            int row = input.rows()[index];
+            int group = input.groups()[index];
             if (values.isNull(row)) {
                 continue;
             }
-            byte[] current = extrema[groups[row]];
+            byte[] current = extrema[group];
             int from = values.offsets()[row];
             int to = values.offsets()[row + 1];
             if (current == null
                     || direction * Arrays.compareUnsigned(values.data(), from, to, current, 0, current.length) > 0) {
-                extrema[groups[row]] = Arrays.copyOfRange(values.data(), from, to);
+                extrema[group] = Arrays.copyOfRange(values.data(), from, to);
                 valueBytes += to - from - (current == null ? 0 : current.length);
             }
         }
     }
 
     @Override
-    public void mergeStates(int[] groups, Batch states, int firstColumn) {
-        addValues(groups, states, firstColumn);
+    public void mergeStates(GroupedRows input, Batch states, int firstColumn) {
+        addValues(input, states, firstColumn);
     }
 
     @Override

@@ -34,33 +34,36 @@ final class CountAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Batch batch, int argument) {
+    public void addValues(GroupedRows input, Batch batch, int argument) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
         if (!countsNulls) {
-            allocateCounts();
-            for (int group : groups) {
-                counts[group]++;
+            long[] totals = allocateCounts();
+            for (int index = 0, count = input.count(); index < count; index++) {
+                totals[groups[index]]++;
             }
             return;
         }
         boolean[] nulls = batch.getColumn(argument).nulls();
-        if (nulls == null) {
-            return;
-        }
-        allocateCounts();
-        for (int row = 0; row < groups.length; row++) {
-            counts[groups[row]] += nulls[row] ? 1 : 0;
+        if (nulls != null) {
+            long[] totals = allocateCounts();
+            for (int index = 0, count = input.count(); index < count; index++) {
+                totals[groups[index]] += nulls[rows[index]] ? 1 : 0;
+            }
         }
     }
 
     @Override
-    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+    public void mergeStates(GroupedRows input, Batch states, int firstColumn) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
         long[] values = states.getLongs(firstColumn);
-        if (countsNulls && areZero(values, groups.length)) {
+        if (countsNulls && areZero(values, rows[0], rows[input.count() - 1])) {
             return;
         }
-        allocateCounts();
-        for (int row = 0; row < groups.length; row++) {
-            counts[groups[row]] += values[row];
+        long[] totals = allocateCounts();
+        for (int index = 0, count = input.count(); index < count; index++) {
+            totals[groups[index]] += values[rows[index]];
         }
     }
 
@@ -74,17 +77,14 @@ final class CountAccumulator implements Accumulator {
         return (long) Long.BYTES * counts.length;
     }
 
-    private void allocateCounts() {
+    private long[] allocateCounts() {
         if (counts.length < capacity) {
             counts = Arrays.copyOf(counts, capacity);
         }
+        return counts;
     }
 
-    private static boolean areZero(long[] values, int count) {
-        long bits = 0;
-        for (int index = 0; index < count; index++) {
-            bits |= values[index];
-        }
-        return bits == 0;
+    private static boolean areZero(long[] values, int first, int last) {
+        return values[first] == 0 && Arrays.equals(values, first, last, values, first + 1, last + 1);
     }
 }

@@ -1,42 +1,56 @@
 package org.australis.engine.aggregate;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
+import org.australis.engine.state.RowSelection;
 
-/** Copies of the input batches that an {@link AggregationTable} has not accumulated yet. */
+/** A reused buffer for the input rows that an {@link AggregationTable} has not accumulated yet. */
 final class DeferredRows {
-    private static final int COLUMN_OVERHEAD_BYTES = 48;
-
     private final int[] inputColumns;
-    private final List<Batch> batches = new ArrayList<>();
+    private final ColumnBuilder[] buffers;
+    private final int columnCount;
+    private final int capacity;
+    private int rowCount;
     private long totalBytes;
 
-    /** Only {@code inputColumns} are copied. The other columns and the times of a deferred batch must not be read. */
-    DeferredRows(int[] inputColumns) {
+    /** Only {@code inputColumns} are copied. The other columns and the times of the deferred rows must not be read. */
+    DeferredRows(Batch template, int[] inputColumns, int capacity) {
         this.inputColumns = inputColumns;
-    }
-
-    void addBatch(Batch batch) {
-        int rowCount = batch.rowCount();
-        Column[] columns = new Column[batch.columns().length];
-        for (int index : inputColumns) {
-            ColumnBuilder copy = new ColumnBuilder(batch.getColumn(index).physicalType(), rowCount);
-            copy.appendRange(batch.getColumn(index), 0, rowCount);
-            columns[index] = copy.build();
-            totalBytes += columns[index].estimateBytes(rowCount) + COLUMN_OVERHEAD_BYTES;
+        this.capacity = capacity;
+        columnCount = template.columns().length;
+        buffers = new ColumnBuilder[inputColumns.length];
+        for (int index = 0; index < buffers.length; index++) {
+            Column column = template.getColumn(inputColumns[index]);
+            buffers[index] = new ColumnBuilder(column.physicalType(), capacity);
+            totalBytes += column.estimateBytes(capacity);
         }
-        batches.add(new Batch(rowCount, Batch.EMPTY.times(), columns));
     }
 
-    /** Removes the batches and passes them to {@code consumer} in their order of arrival. */
-    void drainBatches(Consumer<Batch> consumer) {
-        batches.forEach(consumer);
-        batches.clear();
-        totalBytes = 0;
+    int getCapacity() {
+        return capacity;
+    }
+
+    boolean hasRoomFor(RowSelection selection) {
+        return rowCount + selection.count() <= capacity;
+    }
+
+    void addRows(Batch batch, RowSelection selection) {
+        for (int index = 0; index < buffers.length; index++) {
+            buffers[index].appendRows(batch.getColumn(inputColumns[index]), selection.rows(), selection.count());
+        }
+        rowCount += selection.count();
+    }
+
+    /** Removes the rows. They are valid until the next {@link #addRows}. */
+    Batch drainRows() {
+        Batch rows = new Batch(rowCount, Batch.EMPTY.times(), new Column[columnCount]);
+        for (int index = 0; index < buffers.length; index++) {
+            rows.columns()[inputColumns[index]] = buffers[index].build();
+            buffers[index].clear();
+        }
+        rowCount = 0;
+        return rows;
     }
 
     long estimateBytes() {

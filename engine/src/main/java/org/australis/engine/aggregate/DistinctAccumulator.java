@@ -10,6 +10,8 @@ import org.australis.core.schema.PhysicalType;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.state.KeyTable;
+import org.australis.engine.state.RowSelection;
+import org.australis.engine.state.ScratchArrays;
 
 /**
  * The distinct values of each group. INT values from 0 to 63 are bits of one word per group, and all others are in one
@@ -69,27 +71,34 @@ final class DistinctAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Batch batch, int argument) {
-        addPairs(groups, batch.getColumn(argument), groups.length);
+    public void addValues(GroupedRows input, Batch batch, int argument) {
+        addPairs(input, batch.getColumn(argument));
     }
 
     @Override
-    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+    public void mergeStates(GroupedRows input, Batch states, int firstColumn) {
         Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn);
-        if (type == PhysicalType.INT && areBitmapValues(encoded.data(), encoded.offsets()[groups.length])) {
-            mergeBitmaps(groups, encoded);
+        int[] rows = input.rows();
+        if (type == PhysicalType.INT
+                && areBitmapValues(
+                        encoded.data(), encoded.offsets()[rows[0]], encoded.offsets()[rows[input.count() - 1] + 1])) {
+            mergeBitmaps(input, encoded);
             return;
         }
-        WireReader reader = new WireReader(encoded.data());
-        IntArrayList pairGroups = new IntArrayList(2 * groups.length);
-        ColumnBuilder values = new ColumnBuilder(type, 2 * groups.length);
-        for (int row = 0; row < groups.length; row++) {
-            while (reader.position() < encoded.offsets()[row + 1]) {
-                pairGroups.add(groups[row]);
+        IntArrayList pairGroups = new IntArrayList(2 * input.count());
+        ColumnBuilder values = new ColumnBuilder(type, 2 * input.count());
+        for (int index = 0, count = input.count(); index < count; index++) {
+            WireReader reader =
+                    new WireReader(encoded.data(), encoded.offsets()[rows[index]], encoded.getLength(rows[index]));
+            while (reader.remaining() > 0) {
+                pairGroups.add(input.groups()[index]);
                 readValue(reader, values);
             }
         }
-        addPairs(pairGroups.elements(), values.build(), values.size());
+        RowSelection.forEachBlock(values.size(), block -> {
+            int[] groups = Arrays.copyOfRange(pairGroups.elements(), block.rows()[0], block.rows()[0] + block.count());
+            addPairs(new GroupedRows(block.rows(), groups, block.count()), values.build());
+        });
     }
 
     @Override
@@ -126,24 +135,25 @@ final class DistinctAccumulator implements Accumulator {
     }
 
     /** Tests whether all bytes are even and below 128: the one-byte zigzag varints of the values from 0 to 63. */
-    private static boolean areBitmapValues(byte[] data, int length) {
+    private static boolean areBitmapValues(byte[] data, int from, int to) {
         int bits = 0;
-        for (int index = 0; index < length; index++) {
+        for (int index = from; index < to; index++) {
             bits |= data[index];
         }
         return (bits & 0x81) == 0;
     }
 
-    private void mergeBitmaps(int[] groups, Column.Bytes encoded) {
+    private void mergeBitmaps(GroupedRows input, Column.Bytes encoded) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
         int[] offsets = encoded.offsets();
         byte[] data = encoded.data();
-        int position = 0;
-        for (int row = 0; row < groups.length; row++) {
+        for (int index = 0, count = input.count(); index < count; index++) {
             long bitmap = 0;
-            while (position < offsets[row + 1]) {
-                bitmap |= 1L << (data[position++] >> 1);
+            for (int position = offsets[rows[index]]; position < offsets[rows[index] + 1]; position++) {
+                bitmap |= 1L << (data[position] >> 1);
             }
-            bitmaps[groups[row]] |= bitmap;
+            bitmaps[groups[index]] |= bitmap;
         }
     }
 
@@ -162,43 +172,50 @@ final class DistinctAccumulator implements Accumulator {
         return new Column.Bytes(offsets, data, null);
     }
 
-    private void addPairs(int[] groups, Column values, int count) {
-        Column groupColumn = new Column.Ints(groups, null);
-        if (!(values instanceof Column.Ints ints)) {
-            hashedPairs.assignIds(new Column[] {groupColumn, values}, count);
-            return;
-        }
-        int otherCount = addToBitmaps(groups, ints, count);
-        if (otherCount == 0) {
-            return;
-        }
-        int[] rows = new int[otherCount];
-        for (int row = 0, index = 0; index < otherCount; row++) {
-            if (!fitsBitmap(ints.values()[row])) {
-                rows[index++] = row;
+    private void addPairs(GroupedRows input, Column values) {
+        try (ScratchArrays scratch = new ScratchArrays(input.count(), false)) {
+            GroupedRows others = values instanceof Column.Ints ints ? addToBitmaps(input, ints, scratch) : input;
+            if (others.count() > 0) {
+                addHashedPairs(others, values);
             }
         }
-        hashedPairs.assignIds(
-                new Column[] {groupColumn.gather(rows, otherCount), ints.gather(rows, otherCount)}, otherCount);
     }
 
-    /** Adds the values that fit a bitmap, and returns the number of other values. */
-    private int addToBitmaps(int[] groups, Column.Ints column, int count) {
+    private void addHashedPairs(GroupedRows input, Column values) {
+        try (ScratchArrays scratch = new ScratchArrays(input.count(), false)) {
+            Column[] columns = {new Column.Ints(input.groups(), null), scratch.gatherColumn(values, input.rows())};
+            hashedPairs.assignIds(
+                    new Batch(input.count(), Batch.EMPTY.times(), columns),
+                    List.of(0, 1),
+                    RowSelection.selectFirst(input.count()),
+                    scratch.acquireInts());
+        }
+    }
+
+    /** Adds the values that fit a bitmap, and returns the other rows. */
+    private GroupedRows addToBitmaps(GroupedRows input, Column.Ints column, ScratchArrays scratch) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
         int[] values = column.values();
         boolean[] nulls = column.nulls();
+        long[] words = bitmaps;
+        int[] otherRows = scratch.acquireInts();
+        int[] otherGroups = scratch.acquireInts();
         int otherCount = 0;
-        for (int row = 0; row < count; row++) {
+        for (int index = 0, count = input.count(); index < count; index++) {
+            int row = rows[index];
             if (!fitsBitmap(values[row])) {
-                otherCount++;
+                otherRows[otherCount] = row;
+                otherGroups[otherCount++] = groups[index];
             } else if (nulls == null || !nulls[row]) {
-                bitmaps[groups[row]] |= 1L << values[row];
+                words[groups[index]] |= 1L << values[row];
             }
         }
-        return otherCount;
+        return new GroupedRows(otherRows, otherGroups, otherCount);
     }
 
     private static boolean fitsBitmap(int value) {
-        return value >= 0 && value < Long.SIZE;
+        return (value & -Long.SIZE) == 0;
     }
 
     private static void writeValue(WireWriter writer, Column values, int row) {

@@ -12,6 +12,7 @@ import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.state.ScratchArrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +41,8 @@ final class DoubleSumAccumulator implements SumAccumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Batch batch, int argument) {
-        double[] values = batch.getDoubles(argument);
-        for (int row = 0; row < groups.length; row++) {
-            addTerm(groups[row], values[row]);
-        }
+    public void addValues(GroupedRows input, Batch batch, int argument) {
+        addTerms(input, batch.getDoubles(argument));
     }
 
     @Override
@@ -58,21 +56,35 @@ final class DoubleSumAccumulator implements SumAccumulator {
     }
 
     @Override
-    public void mergeStates(int[] groups, Batch states, int firstColumn) {
+    public void mergeStates(GroupedRows input, Batch states, int firstColumn) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
         double[] highs = states.getDoubles(firstColumn);
         long[] lowBits = states.getLongs(firstColumn + 1);
-        for (int row = 0; row < groups.length; row++) {
-            addTerm(groups[row], highs[row]);
-            if (lowBits[row] != 0) {
-                addTerm(groups[row], decodeLow(highs[row], lowBits[row]));
+        addTerms(input, highs);
+        try (ScratchArrays scratch = new ScratchArrays(input.count(), false)) {
+            // Whether a sum has a low part is unpredictable, so those that have one are listed without a branch.
+            int[] lowIndexes = scratch.acquireInts();
+            int lowCount = 0;
+            for (int index = 0, count = input.count(); index < count; index++) {
+                long bits = lowBits[rows[index]];
+                lowIndexes[lowCount] = index;
+                lowCount += (int) ((bits | -bits) >>> 63);
+            }
+            for (int next = 0; next < lowCount; next++) {
+                int row = rows[lowIndexes[next]];
+                addTerm(groups[lowIndexes[next]], decodeLow(highs[row], lowBits[row]));
             }
         }
         Column.Bytes encoded = (Column.Bytes) states.getColumn(firstColumn + 2);
-        if (encoded.offsets()[groups.length] > 0) {
-            WireReader reader = new WireReader(encoded.data());
-            for (int row = 0; row < groups.length; row++) {
+        if (encoded.offsets()[states.rowCount()] > 0) {
+            for (int index = 0, count = input.count(); index < count; index++) {
+                int row = rows[index];
                 if (encoded.getLength(row) > 0) {
-                    addOverflow(groups[row], WideSum.read(reader));
+                    addOverflow(
+                            groups[index],
+                            WideSum.read(
+                                    new WireReader(encoded.data(), encoded.offsets()[row], encoded.getLength(row))));
                 }
             }
         }
@@ -119,6 +131,37 @@ final class DoubleSumAccumulator implements SumAccumulator {
     @Override
     public long estimateBytes() {
         return (long) Double.BYTES * parts.length + (overflows == null ? 0 : (long) OVERFLOW_BYTES * overflows.size());
+    }
+
+    private void addTerms(GroupedRows input, double[] values) {
+        for (int index = 0; (index = addWithoutOverflow(input, values, index)) < input.count(); index++) {
+            addTerm(input.groups()[index], values[input.rows()[index]]);
+        }
+    }
+
+    /** The common case of {@link #addTerm}, in a loop without calls. Returns the first index that needs more. */
+    private int addWithoutOverflow(GroupedRows input, double[] values, int first) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
+        int count = input.count();
+        double[] sums = parts;
+        for (int index = first; index < count; index++) {
+            int offset = 2 * groups[index];
+            double value = values[rows[index]];
+            double high = sums[offset];
+            double low = sums[offset + 1];
+            double newHigh = high + value;
+            double roundedValue = newHigh - high;
+            double error = (high - (newHigh - roundedValue)) + (value - roundedValue);
+            double newLow = low + error;
+            // Subtracting the larger operand is exact, so both differences match only if the sum is exact.
+            if (newLow - low != error || newLow - error != low) {
+                return index;
+            }
+            sums[offset] = newHigh;
+            sums[offset + 1] = newLow;
+        }
+        return count;
     }
 
     private void addTerm(int group, double value) {

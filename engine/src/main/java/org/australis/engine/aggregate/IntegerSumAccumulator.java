@@ -29,15 +29,17 @@ final class IntegerSumAccumulator implements SumAccumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Batch batch, int argument) {
+    public void addValues(GroupedRows input, Batch batch, int argument) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
         if (batch.getColumn(argument) instanceof Column.Ints ints) {
-            for (int row = 0; row < groups.length; row++) {
-                addTerm(groups[row], ints.values()[row]);
+            for (int index = 0, count = input.count(); index < count; index++) {
+                addTerm(groups[index], ints.values()[rows[index]]);
             }
         } else {
             long[] values = batch.getLongs(argument);
-            for (int row = 0; row < groups.length; row++) {
-                addTerm(groups[row], values[row]);
+            for (int index = 0, count = input.count(); index < count; index++) {
+                addTerm(groups[index], values[rows[index]]);
             }
         }
     }
@@ -55,11 +57,11 @@ final class IntegerSumAccumulator implements SumAccumulator {
     }
 
     @Override
-    public void mergeStates(int[] groups, Batch states, int firstColumn) {
-        addValues(groups, states, firstColumn);
+    public void mergeStates(GroupedRows input, Batch states, int firstColumn) {
+        addValues(input, states, firstColumn);
         long[] otherCarries = states.getLongs(firstColumn + 1);
-        for (int row = 0; row < groups.length; row++) {
-            carries[groups[row]] += otherCarries[row];
+        for (int index = 0, count = input.count(); index < count; index++) {
+            carries[input.groups()[index]] += otherCarries[input.rows()[index]];
         }
     }
 

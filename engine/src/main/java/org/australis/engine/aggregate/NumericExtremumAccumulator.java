@@ -36,43 +36,49 @@ final class NumericExtremumAccumulator implements Accumulator {
     }
 
     @Override
-    public void addValues(int[] groups, Batch batch, int argument) {
+    public void addValues(GroupedRows input, Batch batch, int argument) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
         boolean[] nulls = batch.getColumn(argument).nulls();
-        if (type == PhysicalType.DOUBLE) {
+        if (type == PhysicalType.DOUBLE && nulls == null) {
+            addDoubles(input, batch.getDoubles(argument));
+        } else if (type == PhysicalType.DOUBLE) {
             double[] values = batch.getDoubles(argument);
-            for (int row = 0; row < groups.length; row++) {
-                updateExtremum(groups[row], OrderedBits.encodeDouble(values[row]), nulls, row);
+            for (int index = 0, count = input.count(); index < count; index++) {
+                updateExtremum(groups[index], OrderedBits.encodeDouble(values[rows[index]]), nulls, rows[index]);
             }
         } else if (type == PhysicalType.LONG) {
             long[] values = batch.getLongs(argument);
-            for (int row = 0; row < groups.length; row++) {
-                updateExtremum(groups[row], values[row], nulls, row);
-                if ((values[row] ^ inversion) == NO_VALUE) {
-                    groupsWithLowestValue.set(groups[row]);
+            for (int index = 0, count = input.count(); index < count; index++) {
+                updateExtremum(groups[index], values[rows[index]], nulls, rows[index]);
+                if ((values[rows[index]] ^ inversion) == NO_VALUE) {
+                    groupsWithLowestValue.set(groups[index]);
                 }
             }
         } else {
             int[] values = batch.getInts(argument);
-            for (int row = 0; row < groups.length; row++) {
-                updateExtremum(groups[row], values[row], nulls, row);
+            for (int index = 0, count = input.count(); index < count; index++) {
+                updateExtremum(groups[index], values[rows[index]], nulls, rows[index]);
             }
         }
     }
 
     @Override
-    public void mergeStates(int[] groups, Batch states, int firstColumn) {
-        addValues(groups, states, firstColumn);
+    public void mergeStates(GroupedRows input, Batch states, int firstColumn) {
+        addValues(input, states, firstColumn);
     }
 
     @Override
     public List<Column> exportStates(int groupCount) {
+        if (type == PhysicalType.DOUBLE) {
+            return List.of(exportDoubles(groupCount));
+        }
         ColumnBuilder builder = new ColumnBuilder(type, groupCount);
         for (int group = 0; group < groupCount; group++) {
             long bits = extrema[group] ^ inversion;
             if (extrema[group] == NO_VALUE && !groupsWithLowestValue.get(group)) {
                 builder.appendNull();
-            } else if (type == PhysicalType.DOUBLE) {
-                builder.appendDouble(OrderedBits.decodeDouble(bits));
+
             } else if (type == PhysicalType.LONG) {
                 builder.appendLong(bits);
             } else {
@@ -85,6 +91,33 @@ final class NumericExtremumAccumulator implements Accumulator {
     @Override
     public long estimateBytes() {
         return (long) Long.BYTES * extrema.length + groupsWithLowestValue.size() / Byte.SIZE;
+    }
+
+    /** The most common case, with the fields in local variables, where the quick compiler does not put them. */
+    private void addDoubles(GroupedRows input, double[] values) {
+        int[] rows = input.rows();
+        int[] groups = input.groups();
+        long[] largest = extrema;
+        long mask = inversion;
+        for (int index = 0, count = input.count(); index < count; index++) {
+            long bits = OrderedBits.encodeDouble(values[rows[index]]) ^ mask;
+            int group = groups[index];
+            largest[group] = Math.max(largest[group], bits);
+        }
+    }
+
+    private Column exportDoubles(int groupCount) {
+        double[] values = new double[groupCount];
+        boolean[] nulls = null;
+        for (int group = 0; group < groupCount; group++) {
+            if (extrema[group] != NO_VALUE) {
+                values[group] = OrderedBits.decodeDouble(extrema[group] ^ inversion);
+            } else {
+                nulls = nulls == null ? new boolean[groupCount] : nulls;
+                nulls[group] = true;
+            }
+        }
+        return new Column.Doubles(values, nulls);
     }
 
     private void updateExtremum(int group, long bits, boolean @Nullable [] nulls, int row) {

@@ -7,9 +7,11 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
+import org.australis.engine.operator.SelectionReader;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
 import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.RowSelection;
 import org.australis.engine.state.TimeBuckets;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Executes {@link PlanNode.WindowAggregate}. Each row is added to one pane. A complete pane is emitted as it is for a
  * tumbling window or the PARTIAL phase, and is sealed into a {@link PaneTree} for any other window.
  */
-public final class WindowAggregateOperator implements Operator {
+public final class WindowAggregateOperator implements Operator, SelectionReader {
     private final PlanNode.WindowAggregate node;
     private final Aggregation aggregation;
     private final long paneWidth;
@@ -56,6 +58,11 @@ public final class WindowAggregateOperator implements Operator {
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
         openPanes.addRows(batch);
+    }
+
+    @Override
+    public void acceptSelection(Batch batch, RowSelection selection) {
+        openPanes.addRows(batch, selection);
     }
 
     @Override

@@ -27,6 +27,10 @@ public final class CompiledProjection {
         return term.streamTerms().filter(Term.Input.class::isInstance).mapToInt(input -> ((Term.Input) input).index());
     }
 
+    public boolean isPassThrough() {
+        return boundTerm == null;
+    }
+
     public Column evaluate(Column[] input, int rowCount, FailureListener failures) {
         return boundTerm == null ? input[((Term.Input) term).index()] : boundTerm.project(input, rowCount, failures);
     }

@@ -2,6 +2,7 @@ package org.australis.engine.rank;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
@@ -58,35 +59,42 @@ public final class RankOrder {
         return 0;
     }
 
-    /** Abbreviates the first term of each row. A smaller prefix ranks first; equal prefixes decide nothing. */
     long[] computePrefixes(Batch batch) {
         long[] prefixes = new long[batch.rowCount()];
+        computePrefixes(batch, IntStream.range(0, prefixes.length).toArray(), prefixes.length, prefixes);
+        return prefixes;
+    }
+
+    /** Abbreviates the first term of {@code rows[0..count)}. A smaller prefix ranks first; equal prefixes decide nothing. */
+    void computePrefixes(Batch batch, int[] rows, int count, long[] prefixes) {
         if (sortKeys.length == 0) {
-            return prefixes;
+            Arrays.fill(prefixes, 0, count, 0);
+            return;
         }
         SortKey key = sortKeys[0];
         long inversion = key.descending() ? -1 : 0;
         Column column = batch.getColumn(key.column());
         if (column instanceof Column.Doubles doubles) {
-            for (int row = 0; row < prefixes.length; row++) {
-                prefixes[row] = OrderedBits.encodeDouble(doubles.values()[row] + 0.0) ^ inversion;
+            for (int index = 0; index < count; index++) {
+                prefixes[index] = OrderedBits.encodeDouble(doubles.values()[rows[index]] + 0.0) ^ inversion;
             }
         } else if (column instanceof Column.Longs longs) {
-            for (int row = 0; row < prefixes.length; row++) {
-                prefixes[row] = longs.values()[row] ^ inversion;
+            for (int index = 0; index < count; index++) {
+                prefixes[index] = longs.values()[rows[index]] ^ inversion;
             }
         } else if (column instanceof Column.Ints ints) {
-            for (int row = 0; row < prefixes.length; row++) {
-                prefixes[row] = ints.values()[row] ^ inversion;
+            for (int index = 0; index < count; index++) {
+                prefixes[index] = ints.values()[rows[index]] ^ inversion;
             }
+        } else {
+            Arrays.fill(prefixes, 0, count, 0);
         }
         boolean[] nulls = column.nulls();
-        for (int row = 0; nulls != null && row < prefixes.length; row++) {
-            if (nulls[row]) {
-                prefixes[row] = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+        for (int index = 0; nulls != null && index < count; index++) {
+            if (nulls[rows[index]]) {
+                prefixes[index] = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
             }
         }
-        return prefixes;
     }
 
     private static int compareTerm(SortKey key, Column left, int leftRow, Column right, int rightRow) {

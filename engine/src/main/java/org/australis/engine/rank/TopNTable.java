@@ -17,6 +17,8 @@ import org.australis.engine.plan.Ranking;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.BucketState;
 import org.australis.engine.state.KeyTable;
+import org.australis.engine.state.RowSelection;
+import org.australis.engine.state.ScratchArrays;
 
 /**
  * The best rows of each partition with one value of the time column. A row is rejected if it ranks after its partition's
@@ -48,18 +50,27 @@ final class TopNTable implements BucketState {
     }
 
     @Override
-    public void addRows(Batch batch) {
-        int[] ids = partitions.assignIds(batch, node.keys());
-        resizeThresholds();
-        long[] prefixes = order.computePrefixes(batch);
-        for (int row = findCandidate(ids, prefixes, 0); row < ids.length; row = findCandidate(ids, prefixes, row + 1)) {
-            int thresholdRow = thresholdRows[ids[row]];
-            if (thresholdRow < 0 || isCandidate(batch, row, thresholdRow)) {
-                candidates.appendRow(batch, row);
-                candidatePartitions.add(ids[row]);
-                if (candidates.rowCount() > 2 * retained.rowCount() + MIN_COMPACTION_INTERVAL) {
-                    compactCandidates();
-                }
+    public void addRows(Batch batch, RowSelection selection) {
+        int count = selection.count();
+        try (ScratchArrays scratch = new ScratchArrays(count, false)) {
+            int[] ids = scratch.acquireInts();
+            long[] prefixes = scratch.acquireLongs();
+            partitions.assignIds(batch, node.keys(), selection, ids);
+            resizeThresholds();
+            order.computePrefixes(batch, selection.rows(), count, prefixes);
+            for (int index = 0; (index = findCandidate(ids, prefixes, index, count)) < count; index++) {
+                addCandidate(batch, selection.rows()[index], ids[index]);
+            }
+        }
+    }
+
+    private void addCandidate(Batch batch, int row, int partition) {
+        int thresholdRow = thresholdRows[partition];
+        if (thresholdRow < 0 || isCandidate(batch, row, thresholdRow)) {
+            candidates.appendRow(batch, row);
+            candidatePartitions.add(partition);
+            if (candidates.rowCount() > 2 * retained.rowCount() + MIN_COMPACTION_INTERVAL) {
+                compactCandidates();
             }
         }
     }
@@ -72,7 +83,7 @@ final class TopNTable implements BucketState {
 
     @Override
     public void importState(Batch state) {
-        addRows(state);
+        RowSelection.forEachBlock(state.rowCount(), selection -> addRows(state, selection));
     }
 
     Batch buildResults(long resultTime) {
@@ -93,13 +104,13 @@ final class TopNTable implements BucketState {
                 + candidates.build().estimateBytes();
     }
 
-    /** Returns the first row from {@code firstRow} on that its prefix does not reject. */
-    private int findCandidate(int[] ids, long[] prefixes, int firstRow) {
-        int row = firstRow;
-        while (row < ids.length && prefixes[row] > thresholdPrefixes[ids[row]]) {
-            row++;
+    /** Returns the first index in {@code [from, to)} that its prefix does not reject, or {@code to}. */
+    private int findCandidate(int[] ids, long[] prefixes, int from, int to) {
+        int index = from;
+        while (index < to && prefixes[index] > thresholdPrefixes[ids[index]]) {
+            index++;
         }
-        return row;
+        return index;
     }
 
     private boolean isCandidate(Batch batch, int row, int thresholdRow) {

@@ -49,9 +49,7 @@ public final class BatchChunks {
 
     /** Returns an array of {@code rowCount} equal timestamps. */
     public static long[] repeatTime(long time, int rowCount) {
-        long[] times = new long[rowCount];
-        Arrays.fill(times, time);
-        return times;
+        return Column.Longs.repeatValue(time, rowCount).values();
     }
 
     /** Appends {@code columns} to the rows of {@code batch}, and adds {@code delay} to their times. */

@@ -4,8 +4,8 @@ import org.australis.core.batch.Batch;
 
 /** The mutable state of one bucket of {@link TimeBuckets}. */
 public interface BucketState {
-    /** Adds a non-empty input batch. It must not retain the arrays, which may be {@link ScratchArrays}. */
-    void addRows(Batch batch);
+    /** Adds input rows. It must not retain the arrays, which may be {@link ScratchArrays}. */
+    void addRows(Batch batch, RowSelection selection);
 
     /** Returns an immutable snapshot. It may compact the state, and so change its size. */
     Batch exportState();

@@ -45,7 +45,7 @@ final class BytesDictionary {
     private int findSlot(byte[] bytes, int from, int to) {
         long hash = (long) to - from;
         for (int index = from; index < to; index++) {
-            hash = (Long.rotateLeft(hash, 5) ^ bytes[index]) * KeyTable.HASH_MULTIPLIER;
+            hash = (Long.rotateLeft(hash, 5) ^ bytes[index]) * HashedKeyIndex.HASH_MULTIPLIER;
         }
         int mask = slots.length - 1;
         int slot = (int) RowHash.mix(hash) & mask;

@@ -31,40 +31,35 @@ final class KeyCodec {
         return type == PhysicalType.LONG ? 2 : 1;
     }
 
-    /** Writes this column's words of {@code rowCount} keys of {@code width} words into a zeroed array. */
-    void encodeColumn(Column column, int rowCount, long[] words, int width) {
-        switch (column) {
-            case Column.Ints ints -> {
-                int[] values = ints.values();
-                for (int row = 0; row < rowCount; row++) {
-                    words[row * width + offset] = values[row];
-                }
+    /** Writes this column's words of the keys of {@code rows[from..to)}, which have {@code width} words each. */
+    void encodeColumn(Column column, int[] rows, int from, int to, long[] words, int width) {
+        if (column instanceof Column.Ints ints) {
+            int[] values = ints.values();
+            for (int index = from, position = offset; index < to; index++, position += width) {
+                words[position] = values[rows[index]];
             }
-            case Column.Longs longs -> {
-                long[] values = longs.values();
-                for (int row = 0; row < rowCount; row++) {
-                    words[row * width + offset] = values[row];
-                }
+        } else if (column instanceof Column.Longs longs) {
+            long[] values = longs.values();
+            for (int index = from, position = offset; index < to; index++, position += width) {
+                words[position] = values[rows[index]];
+                words[position + 1] = 0;
             }
-            case Column.Doubles doubles -> {
-                double[] values = doubles.values();
-                for (int row = 0; row < rowCount; row++) {
-                    words[row * width + offset] = Double.doubleToLongBits(values[row] + 0.0);
-                }
+        } else if (column instanceof Column.Doubles doubles) {
+            double[] values = doubles.values();
+            for (int index = from, position = offset; index < to; index++, position += width) {
+                words[position] = Double.doubleToLongBits(values[rows[index]] + 0.0);
             }
-            case Column.Bytes bytes -> {
-                for (int row = 0; row < rowCount; row++) {
-                    words[row * width + offset] =
-                            Objects.requireNonNull(dictionary).findOrInsert(bytes, row);
-                }
+        } else if (column instanceof Column.Bytes bytes) {
+            for (int index = from, position = offset; index < to; index++, position += width) {
+                words[position] = Objects.requireNonNull(dictionary).findOrInsert(bytes, rows[index]);
             }
         }
         boolean[] nulls = column.nulls();
-        for (int row = 0; nulls != null && row < rowCount; row++) {
-            if (nulls[row]) {
+        for (int index = from, position = offset; nulls != null && index < to; index++, position += width) {
+            if (nulls[rows[index]]) {
                 hasNulls = true;
-                words[row * width + offset] = 0;
-                words[row * width + offset + getWordCount() - 1] = NULL_WORD;
+                words[position] = 0;
+                words[position + getWordCount() - 1] = NULL_WORD;
             }
         }
     }

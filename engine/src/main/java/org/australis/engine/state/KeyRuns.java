@@ -12,20 +12,25 @@ final class KeyRuns {
 
     private KeyRuns() {}
 
-    /** Returns the first row of each run, or null as soon as the runs so far are too short on average. */
-    static int @Nullable [] findStarts(Column[] columns, int rowCount) {
+    /** Returns the first row of each run, or null if the rows have gaps or the runs are too short on average. */
+    static int @Nullable [] findStarts(Column[] columns, RowSelection selection) {
+        if (!selection.isContiguous()) {
+            return null;
+        }
+        int firstRow = selection.rows()[0];
+        int endRow = firstRow + selection.count();
         IntArrayList starts = new IntArrayList();
         int[] columnRunEnds = new int[columns.length];
-        int start = 0;
-        while (start < rowCount) {
-            if (starts.size() > MAX_INITIAL_SHORT_RUN_COUNT + start / MIN_MEAN_RUN_LENGTH) {
+        int start = firstRow;
+        while (start < endRow) {
+            if (starts.size() > MAX_INITIAL_SHORT_RUN_COUNT + (start - firstRow) / MIN_MEAN_RUN_LENGTH) {
                 return null;
             }
             starts.add(start);
-            int end = rowCount;
+            int end = endRow;
             for (int index = 0; index < columns.length; index++) {
-                if (columnRunEnds[index] == start) {
-                    columnRunEnds[index] = findRunEnd(columns[index], start, rowCount);
+                if (columnRunEnds[index] <= start) {
+                    columnRunEnds[index] = findRunEnd(columns[index], start, endRow);
                 }
                 end = Math.min(end, columnRunEnds[index]);
             }
@@ -35,13 +40,13 @@ final class KeyRuns {
     }
 
     /** Returns the end of the run at {@code start}. In a column that is not compared, each row is a run. */
-    private static int findRunEnd(Column column, int start, int rowCount) {
+    private static int findRunEnd(Column column, int start, int endRow) {
         int offset = 0;
         if (column instanceof Column.Ints(int[] values, boolean[] nulls) && nulls == null) {
-            offset = Arrays.mismatch(values, start, rowCount - 1, values, start + 1, rowCount);
+            offset = Arrays.mismatch(values, start, endRow - 1, values, start + 1, endRow);
         } else if (column instanceof Column.Longs(long[] values, boolean[] nulls) && nulls == null) {
-            offset = Arrays.mismatch(values, start, rowCount - 1, values, start + 1, rowCount);
+            offset = Arrays.mismatch(values, start, endRow - 1, values, start + 1, endRow);
         }
-        return offset < 0 ? rowCount : start + offset + 1;
+        return offset < 0 ? endRow : start + offset + 1;
     }
 }

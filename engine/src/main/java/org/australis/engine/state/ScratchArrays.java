@@ -58,6 +58,16 @@ public final class ScratchArrays implements AutoCloseable {
         return column.gather(rows, rowCount);
     }
 
+    /** Returns an array of at least {@code rowCount} elements with arbitrary values. */
+    public int[] acquireInts() {
+        return acquireArray(pools.ints());
+    }
+
+    /** See {@link #acquireInts}. */
+    public long[] acquireLongs() {
+        return acquireArray(pools.longs());
+    }
+
     /** Returns an array whose first {@code rowCount} elements are {@code value}. */
     public long[] repeatLong(long value) {
         long[] values = acquireArray(pools.longs());

@@ -5,9 +5,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -15,6 +16,9 @@ import org.australis.core.wire.WireWriter;
 public final class TimeBuckets<S extends BucketState> {
     /** The approximate size of a bucket's objects, without their arrays. */
     private static final int BUCKET_OVERHEAD_BYTES = 512;
+
+    /** Shorter runs of rows with one bucket are collected and added together. */
+    private static final int MIN_RUN_LENGTH = 64;
 
     private final int timeColumn;
     private final long width;
@@ -35,24 +39,34 @@ public final class TimeBuckets<S extends BucketState> {
     }
 
     public void addRows(Batch batch) {
+        RowSelection.forEachBlock(batch.rowCount(), selection -> addRows(batch, selection));
+    }
+
+    public void addRows(Batch batch, RowSelection selection) {
         long[] times = batch.getLongs(timeColumn);
-        long firstStart = alignTime(times[0]);
-        if (containsAll(firstStart, width, times, batch.rowCount())) {
-            updateBucket(firstStart, batch, BucketState::addRows);
+        long firstStart = alignTime(times[selection.rows()[0]]);
+        if (findRunEnd(times, selection, 0, firstStart) == selection.count()) {
+            addToBucket(firstStart, batch, selection);
             return;
         }
         Long2ObjectMap<IntArrayList> rowsByStart = new Long2ObjectLinkedOpenHashMap<>();
-        int row = 0;
-        while (row < batch.rowCount()) {
-            long start = alignTime(times[row]);
-            IntArrayList rows = rowsByStart.computeIfAbsent(start, _ -> new IntArrayList());
-            for (int end = findBucketEnd(times, row, batch.rowCount(), start); row < end; row++) {
-                rows.add(row);
+        try (ScratchArrays scratch = new ScratchArrays(selection.count(), false)) {
+            int[] runRows = scratch.acquireInts();
+            for (int first = 0, end; first < selection.count(); first = end) {
+                long start = alignTime(times[selection.rows()[first]]);
+                end = findRunEnd(times, selection, first + 1, start);
+                if (end - first >= MIN_RUN_LENGTH) {
+                    System.arraycopy(selection.rows(), first, runRows, 0, end - first);
+                    addToBucket(start, batch, new RowSelection(runRows, end - first));
+                } else {
+                    IntArrayList rows = rowsByStart.computeIfAbsent(start, _ -> new IntArrayList());
+                    rows.addElements(rows.size(), selection.rows(), first, end - first);
+                }
             }
         }
         for (Long2ObjectMap.Entry<IntArrayList> entry : rowsByStart.long2ObjectEntrySet()) {
             IntArrayList rows = entry.getValue();
-            updateBucket(entry.getLongKey(), batch.gather(rows.elements(), rows.size()), BucketState::addRows);
+            addToBucket(entry.getLongKey(), batch, new RowSelection(rows.elements(), rows.size()));
         }
     }
 
@@ -78,7 +92,7 @@ public final class TimeBuckets<S extends BucketState> {
     /** Copies the buckets of {@code source} into this empty instance. */
     public void copyFrom(TimeBuckets<S> source) {
         source.buckets.forEach(
-                (start, state) -> updateBucket(start, source.exportBucket(state), BucketState::importState));
+                (start, state) -> updateBucket(start, copy -> copy.importState(source.exportBucket(state))));
     }
 
     public void writeState(WireWriter writer) {
@@ -91,7 +105,7 @@ public final class TimeBuckets<S extends BucketState> {
 
     public void readState(WireReader reader) {
         for (int count = reader.readCount(reader.remaining()); count > 0; count--) {
-            updateBucket(reader.readLong(), BatchChunks.readBatch(reader), BucketState::importState);
+            updateBucket(reader.readLong(), state -> state.importState(BatchChunks.readBatch(reader)));
         }
     }
 
@@ -103,13 +117,22 @@ public final class TimeBuckets<S extends BucketState> {
         return time - Math.floorMod(time, width);
     }
 
-    /** Returns the first row from {@code firstRow} on that is outside the bucket at {@code start}. */
-    private int findBucketEnd(long[] times, int firstRow, int rowCount, long start) {
-        int row = firstRow;
-        while (row < rowCount && Long.compareUnsigned(times[row] - start, width) < 0) {
-            row++;
+    /** Returns the first index of the selection, from {@code first} on, whose row is outside the bucket at {@code start}. */
+    private int findRunEnd(long[] times, RowSelection selection, int first, long start) {
+        int[] rows = selection.rows();
+        int count = selection.count();
+        long last = Timestamps.add(start, width - 1);
+        for (int index = first; index < count; index++) {
+            long time = times[rows[index]];
+            if (time < start || time > last) {
+                return index;
+            }
         }
-        return row;
+        return count;
+    }
+
+    private void addToBucket(long start, Batch batch, RowSelection selection) {
+        updateBucket(start, state -> state.addRows(batch, selection));
     }
 
     private Batch exportBucket(S state) {
@@ -119,7 +142,7 @@ public final class TimeBuckets<S extends BucketState> {
         return snapshot;
     }
 
-    private void updateBucket(long start, Batch batch, BiConsumer<S, Batch> update) {
+    private void updateBucket(long start, Consumer<S> update) {
         S state = buckets.get(start);
         if (state == null) {
             state = stateFactory.get();
@@ -128,7 +151,7 @@ public final class TimeBuckets<S extends BucketState> {
         } else {
             totalBytes -= state.estimateBytes();
         }
-        update.accept(state, batch);
+        update.accept(state);
         totalBytes += state.estimateBytes();
     }
 }

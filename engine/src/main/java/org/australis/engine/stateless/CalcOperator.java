@@ -12,12 +12,16 @@ import org.australis.engine.expression.CompiledCondition;
 import org.australis.engine.expression.CompiledProjection;
 import org.australis.engine.expression.ErrorCounter;
 import org.australis.engine.operator.Operator;
+import org.australis.engine.operator.SelectionReader;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.RowSelection;
 import org.australis.engine.state.ScratchArrays;
 import org.jspecify.annotations.Nullable;
 
-/** Executes {@link PlanNode.Calc}. It copies only the selected rows of the columns that a projection reads. */
+/** Executes {@link PlanNode.Calc}. It copies only the selected rows of the columns that a projection reads,
+ * and none if it computes no column and its consumer is a {@link SelectionReader}.
+ */
 public final class CalcOperator implements StatelessOperator {
     /** The selection vector and the columns of this many rows stay in the CPU cache between conjuncts. */
     private static final int BLOCK_ROW_COUNT = ScratchArrays.MAX_ROW_COUNT;
@@ -25,12 +29,12 @@ public final class CalcOperator implements StatelessOperator {
     private final Program program;
     private final ErrorCounter errors = new ErrorCounter();
     private final @Nullable AdaptiveFilter filter;
-    private int[] selectedRows = {};
 
     private record Program(
             @Nullable CompiledCondition predicate,
             List<CompiledProjection> projections,
             int[] inputColumns,
+            boolean isPassThrough,
             boolean isOutputRetained) {}
 
     private CalcOperator(Program program) {
@@ -53,6 +57,7 @@ public final class CalcOperator implements StatelessOperator {
                         .flatMapToInt(CompiledProjection::streamInputColumns)
                         .distinct()
                         .toArray(),
+                projections.stream().allMatch(CompiledProjection::isPassThrough),
                 isOutputRetained);
         return () -> new CalcOperator(program);
     }
@@ -64,22 +69,32 @@ public final class CalcOperator implements StatelessOperator {
             output.accept(projectRows(rowCount, batch.times(), batch.columns()));
             return;
         }
-        if (selectedRows.length < Math.min(rowCount, BLOCK_ROW_COUNT)) {
-            selectedRows = new int[Math.min(2 * rowCount, BLOCK_ROW_COUNT)];
-        }
-        for (int from = 0; from < rowCount; from += BLOCK_ROW_COUNT) {
-            int count = filter.selectRows(batch, from, Math.min(rowCount, from + BLOCK_ROW_COUNT), selectedRows);
-            if (count == rowCount) {
-                output.accept(projectRows(rowCount, batch.times(), batch.columns()));
-            } else if (count > 0) {
-                try (ScratchArrays scratch = new ScratchArrays(count, program.isOutputRetained())) {
-                    output.accept(projectSelectedRows(batch, count, scratch));
+        try (ScratchArrays scratch = new ScratchArrays(BLOCK_ROW_COUNT, false)) {
+            int[] selectedRows = scratch.acquireInts();
+            for (int from = 0; from < rowCount; from += BLOCK_ROW_COUNT) {
+                int count = filter.selectRows(batch, from, Math.min(rowCount, from + BLOCK_ROW_COUNT), selectedRows);
+                if (count > 0) {
+                    emitSelectedRows(batch, selectedRows, count, output);
                 }
             }
         }
     }
 
-    private Batch projectSelectedRows(Batch batch, int count, ScratchArrays scratch) {
+    private void emitSelectedRows(Batch batch, int[] selectedRows, int count, Consumer<Batch> output) {
+        if (count == batch.rowCount()) {
+            output.accept(projectRows(count, batch.times(), batch.columns()));
+        } else if (program.isPassThrough() && output instanceof SelectionReader reader) {
+            reader.acceptSelection(
+                    projectRows(batch.rowCount(), batch.times(), batch.columns()),
+                    new RowSelection(selectedRows, count));
+        } else {
+            try (ScratchArrays scratch = new ScratchArrays(count, program.isOutputRetained())) {
+                output.accept(projectSelectedRows(batch, selectedRows, count, scratch));
+            }
+        }
+    }
+
+    private Batch projectSelectedRows(Batch batch, int[] selectedRows, int count, ScratchArrays scratch) {
         Column.Longs times = (Column.Longs) scratch.gatherColumn(new Column.Longs(batch.times(), null), selectedRows);
         int timeColumn = batch.findTimeColumn();
         Column[] columns = batch.columns().clone();

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.batch.Column;
@@ -85,7 +86,10 @@ class DoubleSumAccumulatorTest {
         DoubleSumAccumulator merged = sumValues();
         for (double[] part : List.of(Arrays.copyOfRange(values, half, values.length), Arrays.copyOf(values, half))) {
             Column[] columns = sumValues(part).exportStates(1).toArray(Column[]::new);
-            merged.mergeStates(new int[1], BatchCodec.decode(BatchCodec.encode(new Batch(1, new long[1], columns))), 0);
+            merged.mergeStates(
+                    new GroupedRows(new int[1], new int[1], 1),
+                    BatchCodec.decode(BatchCodec.encode(new Batch(1, new long[1], columns))),
+                    0);
         }
         DoubleSumAccumulator subtracted = sumValues(values);
         Column extraTerms = new Column.Doubles(new double[] {1e200, Double.NaN, Double.NEGATIVE_INFINITY, 0.1}, null);
@@ -106,7 +110,10 @@ class DoubleSumAccumulatorTest {
         DoubleSumAccumulator accumulator = new DoubleSumAccumulator();
         accumulator.resize(1);
         Column[] columns = {new Column.Doubles(values, null)};
-        accumulator.addValues(new int[values.length], new Batch(values.length, new long[values.length], columns), 0);
+        accumulator.addValues(
+                new GroupedRows(IntStream.range(0, values.length).toArray(), new int[values.length], values.length),
+                new Batch(values.length, new long[values.length], columns),
+                0);
         return accumulator;
     }
 }

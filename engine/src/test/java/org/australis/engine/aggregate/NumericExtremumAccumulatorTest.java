@@ -16,7 +16,10 @@ class NumericExtremumAccumulatorTest {
         accumulator.resize(3);
         Column input =
                 new Column.Longs(new long[] {Long.MIN_VALUE, Long.MAX_VALUE, 0}, new boolean[] {false, false, true});
-        accumulator.addValues(new int[] {0, 1, 2}, new Batch(3, new long[3], new Column[] {input}), 0);
+        accumulator.addValues(
+                new GroupedRows(new int[] {0, 1, 2}, new int[] {0, 1, 2}, 3),
+                new Batch(3, new long[3], new Column[] {input}),
+                0);
         Column.Longs result = (Column.Longs) accumulator.exportStates(3).getFirst();
         assertThat(result.values()).containsExactly(Long.MIN_VALUE, Long.MAX_VALUE, 0);
         assertThat(result.nulls()).containsExactly(false, false, true);

@@ -1,0 +1,4 @@
+package org.australis.engine.aggregate;
+
+/** The input of an accumulator: for each {@code i} below {@code count}, row {@code rows[i]} belongs to {@code groups[i]}. */
+record GroupedRows(int[] rows, int[] groups, int count) {}
