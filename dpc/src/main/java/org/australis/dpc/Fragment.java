@@ -196,7 +196,11 @@ public final class Fragment {
                 return Work.STABLE;
             }
             Reviser.Revision revision = reviser.getRevision();
-            return revision != null && revision.isLive() ? Work.REVISION : null;
+            return revision != null
+                            && revision.isLive()
+                            && pacer.isUrgent(environment.clock().monotonicNanos())
+                    ? Work.REVISION
+                    : null;
         }
         // A tentative lane that could skip no input would only repeat the stable lane's work.
         boolean isCurrent = program.findWarmUpStart(findLiveStart()) <= stableFrontier;
@@ -207,10 +211,11 @@ public final class Fragment {
     }
 
     private @Nullable Work findBackgroundWork() {
-        if (canStepStableLane()) {
+        Reviser.Revision revision = reviser.getRevision();
+        if (canStepStableLane() && (revision == null || !revision.isLive())) {
             return Work.STABLE;
         }
-        return reviser.getRevision() != null ? Work.REVISION : null;
+        return revision != null ? Work.REVISION : null;
     }
 
     private void scheduleWork() {
@@ -292,6 +297,7 @@ public final class Fragment {
         Lane lane = Objects.requireNonNull(tentativeLane);
         boolean lackedInput = lane.lacksCurrentInput();
         stepLane(lane, union.getTentativeFrontier(), Timestamps.BEGINNING);
+        reviser.recordStep(lane, environment.clock().monotonicNanos());
         if (lackedInput && !lane.lacksCurrentInput()) {
             // The stable lane's wait for the backlog begins now.
             lastStableAdvanceNanos = environment.clock().monotonicNanos();
@@ -330,6 +336,7 @@ public final class Fragment {
         if (lane.getOutputFrontier() < limit) {
             lane.step(union.getInput(), limit, Timestamps.BEGINNING)
                     .ifPresent(bucket -> output.emit(bucket, OriginTimeline.NO_ORIGIN, true));
+            reviser.recordStep(lane, environment.clock().monotonicNanos());
         }
         if (lane.getOutputFrontier() >= limit) {
             tentativeLane = lane.getOutputFrontier() == liveEdge ? lane : tentativeLane;

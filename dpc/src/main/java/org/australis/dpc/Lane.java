@@ -1,13 +1,10 @@
 package org.australis.dpc;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
-import org.australis.core.time.Timestamps;
 import org.australis.engine.Pipeline;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
@@ -23,8 +20,7 @@ public final class Lane {
     /** Null until an empty lane needs it. A scan that skips backlog discards many lanes unused. */
     private @Nullable Pipeline pipeline;
 
-    /** The end of the last span from which each input was absent. It affects output for one lookback beyond that. */
-    private final Map<MissingInput, Long> absentUntil = new LinkedHashMap<>();
+    private final AbsenceTracker absences;
 
     private final long outputFrom;
     private long cursor;
@@ -41,6 +37,7 @@ public final class Lane {
         this.pipeline = pipeline;
         this.cursor = cursor;
         this.outputFrom = outputFrom;
+        absences = new AbsenceTracker(program.lookback());
     }
 
     /** Creates a lane from empty state, one lookback before {@code outputFrom}. */
@@ -50,9 +47,12 @@ public final class Lane {
 
     /** Creates a lane that emits from a time at or after this lane's output frontier, by the cheaper of fork and warm-up. */
     Lane branch(long newOutputFrom) {
-        return program.findWarmUpStart(newOutputFrom) > cursor
-                ? createEmpty(program, newOutputFrom)
-                : new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
+        if (program.findWarmUpStart(newOutputFrom) > cursor) {
+            return createEmpty(program, newOutputFrom);
+        }
+        Lane fork = new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
+        fork.absences.addAll(absences);
+        return fork;
     }
 
     public Pipeline getPipeline() {
@@ -85,7 +85,7 @@ public final class Lane {
 
     /** Returns whether no absent input affects the state, which is then the stable state once that input is committed. */
     boolean hasReadAllInput() {
-        return absentUntil.isEmpty() && cursor >= outputFrom;
+        return absences.isEmpty() && cursor >= outputFrom;
     }
 
     /** Returns the start of the next bucket that the lane emits. */
@@ -112,8 +112,9 @@ public final class Lane {
         long stepLimit = from < outputFrom ? outputFrom : limit;
         long rowLimit = input.findStepEnd(
                 from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, STEP_ROW_COUNT);
-        long to =
-                rowLimit > stableFrontier ? input.findAbsenceChange(from, findAbsenceExpiry(from, rowLimit)) : rowLimit;
+        long to = rowLimit > stableFrontier
+                ? input.findAbsenceChange(from, absences.findExpiry(from, rowLimit))
+                : rowLimit;
         List<PortBatch> batches = new ArrayList<>();
         List<MissingInput> missing = input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
         List<MissingInput> outputMissing = to <= stableFrontier ? List.of() : trackMissing(missing, from, to);
@@ -128,30 +129,15 @@ public final class Lane {
         };
     }
 
-    /** Returns the first time in {@code (from, limit]} at which input that is no longer absent stops affecting output. */
-    private long findAbsenceExpiry(long from, long limit) {
-        long end = limit;
-        for (long until : absentUntil.values()) {
-            long expiry = Timestamps.add(until, program.lookback());
-            if (expiry > from) {
-                end = Math.min(end, expiry);
-            }
-        }
-        return end;
-    }
-
     private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to) {
-        List<MissingInput> causes = new ArrayList<>();
+        List<MissingInput> causes = absences.recordStep(missing, from, to);
         lacksCurrentInput = MissingInputs.weighAbsentInput(missing) > 0;
         for (MissingInput entry : missing) {
-            if (entry.cause() == MissingInput.Cause.ABSENT) {
-                absentUntil.put(entry, to);
-            } else if (entry.cause() == MissingInput.Cause.UNCOMMITTED) {
+            if (entry.cause() == MissingInput.Cause.UNCOMMITTED) {
                 causes.add(entry);
             }
         }
-        absentUntil.values().removeIf(until -> Timestamps.add(until, program.lookback()) <= from);
-        causes.addAll(absentUntil.keySet());
+
         if (!causes.isEmpty()) {
             return MissingInputs.merge(causes);
         }

@@ -13,6 +13,7 @@ final class Reviser {
     private final FragmentProgram program;
     private final SpanSet liveChanges = new SpanSet();
     private final SpanSet backlogChanges = new SpanSet();
+    private final LaneSnapshots snapshots;
     private @Nullable Revision revision;
 
     /** A lane that recomputes the output that the input span {@code change} affects, which ends at {@code end}. */
@@ -20,6 +21,7 @@ final class Reviser {
 
     Reviser(FragmentProgram program) {
         this.program = program;
+        snapshots = new LaneSnapshots(program.lookback());
     }
 
     void recordChange(long from, long to, boolean isLive) {
@@ -39,11 +41,23 @@ final class Reviser {
         return !liveChanges.isEmpty() || (revision != null && revision.isLive());
     }
 
+    /** Records that the tentative lane or the revision's lane has made a step. */
+    void recordStep(Lane lane, long now) {
+        if (revision == null && liveChanges.isEmpty()) {
+            snapshots.offerLane(lane, now, false);
+        } else if (revision != null
+                && revision.lane().equals(lane)
+                && lane.getCursor() == revision.change().from()) {
+            snapshots.offerLane(lane, now, true);
+        }
+    }
+
     void finishRevision() {
         revision = null;
     }
 
     void clear() {
+        snapshots.clear();
         liveChanges.remove(Timestamps.BEGINNING, Timestamps.END);
         backlogChanges.remove(Timestamps.BEGINNING, Timestamps.END);
         revision = null;
@@ -86,7 +100,9 @@ final class Reviser {
     private void start(Lane stableLane, Span change, boolean isLive) {
         liveChanges.remove(change.from(), change.to());
         backlogChanges.remove(change.from(), change.to());
-        Lane lane = stableLane.branch(Math.max(change.from(), stableLane.getOutputFrontier()));
+        Lane lane = snapshots
+                .rollBackTo(change.from(), stableLane)
+                .branch(Math.max(change.from(), stableLane.getOutputFrontier()));
         revision = new Revision(lane, change, Timestamps.add(change.to(), program.lookback()), isLive);
     }
 }

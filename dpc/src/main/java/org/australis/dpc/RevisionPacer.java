@@ -42,6 +42,11 @@ final class RevisionPacer {
         hasChanges = false;
     }
 
+    /** Returns whether the running revision may still meet the bound. Otherwise it should use only spare capacity. */
+    boolean isUrgent(long now) {
+        return now - startNanos < deadlineNanos / 2;
+    }
+
     void recordLiveRevisionEnd(long now) {
         pauseEndNanos = now + Math.min(PAUSE_FACTOR * (now - startNanos), deadlineNanos / 2);
     }

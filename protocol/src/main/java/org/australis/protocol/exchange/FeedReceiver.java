@@ -27,7 +27,7 @@ public final class FeedReceiver {
     static final long HEDGE_SILENCE_NANOS = 350 * Timestamps.MILLISECOND;
 
     private static final long HEDGE_RELEASE_NANOS = 100 * Timestamps.MILLISECOND;
-    /** After healing, all replicas become reachable at once. The others wait this long for the first to deliver. */
+    /** After healing, all replicas become reachable at once. The others wait at least this long for the first to deliver. */
     private static final long RECONNECT_STAGGER_NANOS = 700 * Timestamps.MILLISECOND;
 
     private static final long LONG_OUTAGE_NANOS = 2 * Timestamps.SECOND;
@@ -72,6 +72,7 @@ public final class FeedReceiver {
     private long checkpointTime = Timestamps.BEGINNING;
     private long lastHedgeNanos;
     private long lastHealthyNanos;
+    private long staggerNanos = RECONNECT_STAGGER_NANOS;
     private boolean usesRelays;
     private boolean mergesVersions;
     private boolean closed;
@@ -126,6 +127,7 @@ public final class FeedReceiver {
             return;
         }
         if (mode == Mode.FIRST_HEALTHY) {
+            staggerNanos = Math.max(RECONNECT_STAGGER_NANOS, 5 * silenceTimeoutNanos / 2);
             updateHedge(
                     lagProbe.update(endpoint.monotonicNanos(), isLagging),
                     Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
@@ -221,7 +223,7 @@ public final class FeedReceiver {
             return 0;
         }
         // A relayed route has already taken longer to connect.
-        return index < 0 ? RECONNECT_STAGGER_NANOS / 2 : RECONNECT_STAGGER_NANOS;
+        return index < 0 ? RECONNECT_STAGGER_NANOS / 2 : staggerNanos;
     }
 
     void subscribe(Upstream upstream) {

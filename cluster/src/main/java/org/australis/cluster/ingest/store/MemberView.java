@@ -32,7 +32,7 @@ public final class MemberView implements PartitionView {
     private static final long SOURCE_TIMEOUT_NANOS = 500 * Timestamps.MILLISECOND;
 
     private static final long RESULT_CACHE_BYTES = 8 << 20;
-    private static final long RESULT_IDLE_TIMEOUT_NANOS = 300 * Timestamps.MILLISECOND;
+    private static final long RESULT_IDLE_TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
     private static final int STEP_CACHE_COUNT = 64;
 
     private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rows of an {@link EntryLog} through a cache of decoded batches. */
 final class RowLog {
     private static final long CACHE_BYTES = 8 << 20;
-    private static final long IDLE_TIMEOUT_NANOS = 700 * Timestamps.MILLISECOND;
+    private static final long IDLE_TIMEOUT_NANOS = 1500 * Timestamps.MILLISECOND;
 
     private final EntryLog log;
     private final BatchCache<Long> batchesByIndex;
