@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * background while the tentative lane keeps answering, until the stable lane has caught up.
  */
 public final class Fragment {
-    /** Saves the fork, and rebuilds the state from the input instead. Only for the comparison in journal/rollback.md. */
-    private static final boolean UNDOES_STATE = Boolean.getBoolean("australis.undoRedo");
-
     /** Covers the time that a consumer takes to reconnect after healing. It fetches older output as backlog. */
     private static final long INITIAL_HISTORY_NANOS = 2500 * Timestamps.MILLISECOND;
 
@@ -318,12 +315,7 @@ public final class Fragment {
     private void forkTentativeLane() {
         long stableFrontier = stableLane.getOutputFrontier();
         long outputFrom = Math.max(stableFrontier, findLiveStart());
-        if (UNDOES_STATE && outputFrom == stableFrontier) {
-            tentativeLane = stableLane;
-            stableLane = Lane.createEmpty(program, stableFrontier);
-        } else {
-            tentativeLane = stableLane.branch(outputFrom);
-        }
+        tentativeLane = stableLane.branch(outputFrom);
         if (backlog == Backlog.PROCESS) {
             reviser.recordChange(stableFrontier, outputFrom, false);
             scheduleRevisionCheck();

@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * Fragments that have the same input and deadline share one instance.
  */
 public final class SUnion {
-    /** Gives fewer tentative rows at a latency near the bound. Only for the comparison in journal/delay-policy.md. */
-    private static final boolean DELAYS_EVERY_BUCKET = Boolean.getBoolean("australis.delayEveryBucket");
-
     /** A frontier that is not on the grid is passed on once it has stood still for this long. */
     private static final long GRID_FLUSH_NANOS = 300 * Timestamps.MILLISECOND;
 
@@ -150,7 +147,7 @@ public final class SUnion {
             lastAdvanceNanos = now;
         }
         stable = now - lastAdvanceNanos >= GRID_FLUSH_NANOS ? stable : roundToGrid(stable);
-        available = roundToGrid(DELAYS_EVERY_BUCKET ? Math.min(available, overdueFrontier) : available);
+        available = roundToGrid(available);
         boolean nowLate = overdueFrontier > stable;
         boolean changed = stable > stableFrontier || available > tentativeFrontier || nowLate != late;
         stableFrontier = Math.max(stableFrontier, stable);
