@@ -17,7 +17,7 @@ in a running simulation, which must still keep all five promises. It found both 
 
 | Found by | Bug | Fix |
 |---|---|---|
-| Damaged files, 3 of 30 seeds | The version in a file's header had no checksum. Damage read as another release's format, which is refused and kept, so the replica never started. In one seed that hit both replicas of a stage, and the query stalled for good. | The version has a 16-bit checksum. |
+| Damaged files, 3 of 30 seeds | The version in a file's header had no checksum. Damage read as another release's format, which is refused and kept, so the replica never started. In one seed that hit both replicas of a stage, and the query stalled for good. | The header has a 24-bit checksum. A first one of 16 bits, over the version alone, accepted a damaged header within 180,000 mutations. |
 | Damaged files | With its checkpoint and one chunk index damaged, an ingest member could never open its copy. The test passed, because the member was replaced; only the log showed it. | The index is rebuilt from the entries. The test requires that home members return. |
 | Damaged frames | A feed id with an unknown partition threw `IndexOutOfBoundsException`. | It is checked against the plan. |
 | Decoders | A malformed batch of under 100 bytes allocated 7.5 MB before it was refused, since constant columns take no bytes per row. | A large batch is walked once before any allocation. |

@@ -10,8 +10,8 @@ import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only file of checksummed records. The header is the format's magic, its uint16 version and a 16-bit checksum
- * of the version. A record is an int32 length, the CRC32C of the length and payload, and the payload.
+ * An append-only file of checksummed records. The header is the format's magic, its uint8 version and a 24-bit checksum
+ * of both. A record is an int32 length, the CRC32C of the length and payload, and the payload.
  */
 public final class RecordFile {
     public static final int HEADER_BYTES = 8;
@@ -41,7 +41,7 @@ public final class RecordFile {
         if (file.size() < HEADER_BYTES) {
             WireWriter header = new WireWriter(HEADER_BYTES);
             header.writeRaw(magic, 0, magic.length);
-            header.writeInt(encodeVersion(format.version()));
+            header.writeInt(encodeVersion(magic, format.version()));
             file.truncate(0);
             file.append(header.array(), 0, header.size());
             return new RecordFile(path, file);
@@ -52,11 +52,11 @@ public final class RecordFile {
             throw AustralisException.corrupt(path + " does not begin with the magic " + format.magic());
         }
         int encodedVersion = header.readInt();
-        int version = encodedVersion & 0xFFFF;
+        int version = encodedVersion & 0xFF;
         if (version != format.version()) {
             file.close();
             // A damaged file is replaced from a peer, but one that another release has written must be kept.
-            throw encodedVersion == encodeVersion(version)
+            throw encodedVersion == encodeVersion(magic, version)
                     ? AustralisException.invalid(
                             path + " has format version " + version + "; expected " + format.version())
                     : AustralisException.corrupt(path + " has a torn or damaged header");
@@ -135,10 +135,11 @@ public final class RecordFile {
         return reader.readInt() == computeChecksum(header, payload, length) ? payload : null;
     }
 
-    private static int encodeVersion(int version) {
+    private static int encodeVersion(byte[] magic, int version) {
         CRC32C checksum = new CRC32C();
-        checksum.update(new byte[] {(byte) version, (byte) (version >> Byte.SIZE)});
-        return version | (int) checksum.getValue() << Short.SIZE;
+        checksum.update(magic);
+        checksum.update(version);
+        return version | (int) checksum.getValue() << Byte.SIZE;
     }
 
     private static byte[] readRange(Storage.File file, long position, int length) {
