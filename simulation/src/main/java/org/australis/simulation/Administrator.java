@@ -34,8 +34,7 @@ public final class Administrator {
                 formatAlteration(site, byStream, "PAUSE"),
                 () -> runWhen(resumeCondition, () -> {
                     source.setAwaited(true);
-                    executeSql(
-                            formatAlteration(site, byStream, "RESUME"), () -> false, () -> source.setSuspended(false));
+                    executeSql(formatAlteration(site, byStream, "RESUME"), () -> false, source::resumeSending);
                 }));
     }
 
@@ -71,13 +70,14 @@ public final class Administrator {
 
     private void stopSite(int site, String sql, Runnable callback) {
         SourceHistory source = simulation.getSource(site);
-        source.setSuspended(true);
-        runWhen(
-                () -> source.getOutstandingCount() == 0,
-                () -> executeSql(sql, () -> false, () -> {
-                    source.setAwaited(false);
-                    callback.run();
-                }));
+        source.beginDraining();
+        runWhen(source::isDrained, () -> {
+            source.stopSending();
+            executeSql(sql, () -> false, () -> {
+                source.setAwaited(false);
+                callback.run();
+            });
+        });
     }
 
     private static String formatAlteration(int site, boolean byStream, String action) {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
@@ -29,7 +28,7 @@ import org.australis.protocol.feed.MissingInput;
 
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 final class DeployedQuery {
-    private static final long MIN_FAILOVER_DEADLINE_NANOS = 1200 * Timestamps.MILLISECOND;
+    private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
     private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
 
     private final Catalog catalog;
@@ -117,10 +116,9 @@ final class DeployedQuery {
 
     /**
      * Returns the ingest members from which a chain reads a scan, home members first. All chains of a query prefer the
-     * same one, which then scans once for all of them. Under a deadline too short for a failover, the chains prefer
-     * different ones, so that one failure delays one chain.
+     * same one, which then scans once for all of them.
      */
-    List<String> listScanMembers(ClusterConfig config, int scan, String region, int chain) {
+    List<String> listScanMembers(ClusterConfig config, int scan, String region) {
         PartitionEntry partition = catalog.getSnapshot()
                 .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
         if (partition == null) {
@@ -131,9 +129,8 @@ final class DeployedQuery {
                 .filter(homeNodes::contains)
                 .sorted()
                 .toList());
-        int stage = findConsumerStage(new QueryPlan.StageInput(true, scan));
-        boolean allowsFailover = entry.stages().get(stage).deadlineNanos() >= MIN_FAILOVER_DEADLINE_NANOS;
-        Collections.rotate(members, (allowsFailover ? 0 : chain) + (int) (entry.id() % Math.max(1, members.size())));
+
+        Collections.rotate(members, (int) (entry.id() % Math.max(1, members.size())));
         partition.members().stream()
                 .filter(member -> !homeNodes.contains(member))
                 .forEach(members::add);
@@ -142,10 +139,13 @@ final class DeployedQuery {
 
     /** Returns whether some chain reads a scan from {@code node} when nothing has failed. */
     boolean prefersScanMember(ClusterConfig config, int scan, String region, String node) {
-        int chainCount = getReplicas(findConsumerStage(new QueryPlan.StageInput(true, scan)), 0)
-                .size();
-        return IntStream.range(0, chainCount)
-                .anyMatch(chain -> listScanMembers(config, scan, region, chain).indexOf(node) == 0);
+        int index = listScanMembers(config, scan, region).indexOf(node);
+        return index == 0 || (index > 0 && !allowsFailover());
+    }
+
+    /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */
+    boolean allowsFailover() {
+        return entry.maxDelayNanos() >= MIN_FAILOVER_BOUND_NANOS;
     }
 
     /** Returns how long silence lasts before it is reported as a stall. */

@@ -33,8 +33,6 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     /** More slow inputs than this show a general overload, which further scans would deepen. */
     private static final int MAX_HEDGED_SLOW_COUNT = 2;
 
-    private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
-
     /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
     private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
 
@@ -307,7 +305,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                         id.partition(),
                         table.membershipVersion(),
                         streamCountsByRegion.getOrDefault(region, 0)),
-                allowsFailover() ? FeedReceiver.Mode.FIRST_HEALTHY : FeedReceiver.Mode.ALL_REPLICAS,
+                query.allowsFailover() ? FeedReceiver.Mode.FIRST_HEALTHY : FeedReceiver.Mode.ALL_REPLICAS,
                 () -> new MissingInput(
                         MissingInput.Cause.ABSENT,
                         tableName,
@@ -315,11 +313,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                         List.copyOf(getSitesByRegion(scan).getOrDefault(region, Set.of())),
                         "",
                         start),
-                () -> query.listScanMembers(
-                        endpoint.config(),
-                        scan,
-                        region,
-                        query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name()))));
+                () -> query.listScanMembers(endpoint.config(), scan, region)));
     }
 
     /** A site can join a region without a fence, and so without new channels. */
@@ -352,10 +346,5 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         if (feedId instanceof FeedId.Scan) {
             scanReceivers.add(channels.getLast().getReceiver());
         }
-    }
-
-    /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */
-    private boolean allowsFailover() {
-        return query.getEntry().maxDelayNanos() >= MIN_FAILOVER_BOUND_NANOS;
     }
 }

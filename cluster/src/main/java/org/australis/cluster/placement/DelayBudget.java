@@ -78,11 +78,11 @@ final class DelayBudget {
         return Math.ceilDiv(boundNanos, ROUNDING_NANOS) * ROUNDING_NANOS;
     }
 
-    private static long subtractSlack(long maxDelayNanos) {
+    /** The slack covers a failover and a relay. A long chain gives some up, so that its scans keep an ample deadline. */
+    private long subtractSlack(long maxDelayNanos) {
+        long spareNanos = Math.max(BASE_SLACK_NANOS, maxDelayNanos - requiredNanos - AMPLE_SCAN_DEADLINE_NANOS);
         return maxDelayNanos
-                - Math.max(
-                        maxDelayNanos / 100 * MIN_SLACK_PERCENT,
-                        Math.min(BASE_SLACK_NANOS, maxDelayNanos * SLACK_PERCENT / 100));
+                - Math.clamp(spareNanos, maxDelayNanos / 100 * MIN_SLACK_PERCENT, maxDelayNanos / 100 * SLACK_PERCENT);
     }
 
     /** Only scans can miss a deadline when healthy: each later deadline rises by more than the path to it takes. */

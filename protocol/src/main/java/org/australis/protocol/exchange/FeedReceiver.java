@@ -66,7 +66,7 @@ public final class FeedReceiver {
     private final RelayedRoutes relayedRoutes;
     private final LagProbe lagProbe = new LagProbe();
     private final StallDetector stallDetector = new StallDetector();
-    private final RejectedVersions rejectedVersions = new RejectedVersions();
+    private final RecentVersions recentVersions = new RecentVersions();
     private List<String> replicaNames = List.of();
     private List<Upstream> upstreams = List.of();
     private long checkpointTime = Timestamps.BEGINNING;
@@ -133,8 +133,10 @@ public final class FeedReceiver {
                     Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
         }
         updateRelays();
-        for (Segment segment : rejectedVersions.removeDueSegments(endpoint.monotonicNanos())) {
-            updateFeed(segment, () -> feed.replaceSpansLackingInputOf(segment), OriginTimeline.NO_ORIGIN, true);
+        for (Segment segment : recentVersions.removeDueSegments(upstreams, endpoint.monotonicNanos())) {
+            if (!closed && !feed.findSpansLackingInputOf(segment).isEmpty()) {
+                updateFeed(segment, () -> feed.replaceSpansLackingInputOf(segment), OriginTimeline.NO_ORIGIN, true);
+            }
         }
         if (!closed) {
             fetcher.poll(upstreams);
@@ -259,12 +261,8 @@ public final class FeedReceiver {
 
     private void mergeLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
         updateFeed(segment, () -> acceptSegment(segment, isRevision), originNanos, true);
-        if (!closed
-                && !mergesVersions
-                && !segment.isStable()
-                && upstreams.size() > 1
-                && !feed.findSpansLackingInputOf(segment).isEmpty()) {
-            rejectedVersions.addSegment(segment, sender, upstreams, endpoint.monotonicNanos());
+        if (!mergesVersions && upstreams.size() > 1 && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
+            recentVersions.addSegment(segment, sender, endpoint.monotonicNanos());
         }
     }
 

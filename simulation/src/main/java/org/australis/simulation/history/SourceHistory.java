@@ -21,7 +21,7 @@ public final class SourceHistory {
     private final InputData input;
     private final Reference reference;
     private final Map<String, SourceSender> senders = new LinkedHashMap<>();
-    private final BitSet idleTicks = new BitSet();
+
     private final BitSet suspendedTicks = new BitSet();
     private final BitSet acknowledgedEventTicks = new BitSet();
     private final List<String> refusals = new ArrayList<>();
@@ -29,6 +29,7 @@ public final class SourceHistory {
     private final BitSet outstandingIndexes = new BitSet();
     private Endpoint endpoint;
     private boolean suspended;
+    private boolean draining;
     private boolean awaited = true;
     private long boundary = Timestamps.BEGINNING;
     private long start = Timestamps.END;
@@ -62,9 +63,9 @@ public final class SourceHistory {
         return suspended && awaited;
     }
 
-    /** Returns whether the source has started, and is neither down nor suspended. */
+    /** Returns whether the source has had its first acknowledgement, and is neither down nor suspended. */
     public boolean isActive() {
-        return !senders.isEmpty() && !suspended;
+        return isAcknowledged(firstTick) && !senders.isEmpty() && !suspended && !draining;
     }
 
     /** Returns whether the source had begun to send by a tick, and was not suspended in it. */
@@ -72,9 +73,32 @@ public final class SourceHistory {
         return firstTick <= tick && !suspendedTicks.get(tick);
     }
 
-    /** Returns whether the source sent only heartbeats in a tick, for streams that may have been active. */
-    public boolean isIdle(int tick) {
-        return idleTicks.get(tick);
+    /** Makes the following segments empty, in preparation for {@link #stopSending}. */
+    public void beginDraining() {
+        draining = true;
+    }
+
+    /** Returns whether all rows are acknowledged. */
+    public boolean isDrained() {
+        return outstandingIndexes.stream()
+                .allMatch(index -> segments.get(index).rows().isEmpty());
+    }
+
+    /** Disconnects a drained source. After {@link #resumeSending}, its first segment covers all unacknowledged time. */
+    public void stopSending() {
+        suspended = true;
+        draining = false;
+        boundary = outstandingIndexes.stream()
+                .mapToLong(index -> segments.get(index).from())
+                .reduce(boundary, Math::min);
+        outstandingIndexes.clear();
+        senders.values().forEach(SourceSender::close);
+        senders.clear();
+    }
+
+    public void resumeSending() {
+        suspended = false;
+        start(start);
     }
 
     /** Notes that the process is down. Its input accumulates until {@link #restart}. */
@@ -104,7 +128,7 @@ public final class SourceHistory {
 
     /** Sends a tick. The last one also closes the streams. */
     public void sendTick(int tick, boolean last) {
-        idleTicks.set(tick, tick + 2, isAwaitedWhileSuspended());
+
         suspendedTicks.set(tick, tick + 2, suspended);
         if (InputData.getTickStart(tick) < start || (suspended && !(last && awaited))) {
             return;
@@ -114,7 +138,7 @@ public final class SourceHistory {
         long to = last ? Timestamps.END : InputData.getTickStart(tick + 1);
         boundary = to;
         for (String table : InputData.listTables(site)) {
-            Batch rows = input.generateRows(table, site, tick);
+            Batch rows = draining ? Batch.EMPTY : input.generateRows(table, site, tick);
             reference.addInput(table, site, tick, rows);
             segments.add(new Segment(table, tick, from, to, rows));
             sendSegment(segments.size() - 1);
@@ -135,8 +159,12 @@ public final class SourceHistory {
                             acknowledgedEventTicks.set(segment.tick());
                         }
                     },
-                    error -> refusals.add(
-                            "tick " + segment.tick() + " of " + segment.table() + ": " + error.getMessage()));
+                    error -> {
+                        if (outstandingIndexes.get(index)) {
+                            refusals.add(
+                                    "tick " + segment.tick() + " of " + segment.table() + ": " + error.getMessage());
+                        }
+                    });
         }
     }
 

@@ -40,12 +40,12 @@ final class Reachability {
         }
     }
 
-    /** Returns whether the site was reachable from when it sent {@code tick} until {@code max_delay} later. */
+    /** Returns whether the site was reachable and sending from when it sent {@code tick} until {@code max_delay} later. */
     boolean isReachable(int site, int tick) {
         for (int sampleTick = tick + 1; sampleTick <= tick + 1 + delayTicks; sampleTick++) {
             BitSet sites = reachableSitesByTick.get(
                     Math.min(sampleTick, history.samples().lastKey()));
-            if (sites == null || !sites.get(site)) {
+            if (sites == null || !sites.get(site) || !history.isSending(site, sampleTick - 1)) {
                 return false;
             }
         }

@@ -206,15 +206,12 @@ final class Stall implements Invariant {
         private Supply findScanSupply(String table) {
             Supply supply = Supply.NO_INPUTS;
             for (int site = 0; site < history.sources().size(); site++) {
-                boolean isSending = history.isSending(site, tick);
-                if ((isSending || history.sources().get(site).isIdle(tick))
+                if (history.isSending(site, tick)
                         && InputData.listTables(site).contains(table)
                         && subscriber.getQuery().template().readsSite(site)) {
                     String source = Topology.getSourceName(site);
                     supply = supply.combine(
-                            isAvailable(source)
-                                    ? new Supply(true, Set.of())
-                                    : new Supply(false, isSending ? Set.of(source) : Set.of()));
+                            isAvailable(source) ? new Supply(true, Set.of()) : new Supply(false, Set.of(source)));
                 }
             }
             return supply;
