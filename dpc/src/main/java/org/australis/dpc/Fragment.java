@@ -288,6 +288,19 @@ public final class Fragment {
         return Math.min(getLiveFrom(), union.getTentativeFrontier());
     }
 
+    /**
+     * Returns the start of the input that may still be due. Input that was stored before a restart or fetched has no origin,
+     * so if the known origins begin recently, the rest of the recent history is estimated in event time.
+     */
+    private long findRecentStart() {
+        long liveStart = findLiveStart();
+        long originNanos = timeline.findOrigin(liveStart);
+        long knownNanos = originNanos == OriginTimeline.NO_ORIGIN
+                ? INITIAL_HISTORY_NANOS
+                : environment.clock().monotonicNanos() - originNanos;
+        return Timestamps.subtract(liveStart, Math.max(0, INITIAL_HISTORY_NANOS - knownNanos));
+    }
+
     private void stepStableLane() {
         stepLane(stableLane, union.getStableFrontier(), union.getStableFrontier());
         onStableAdvance();
@@ -314,7 +327,7 @@ public final class Fragment {
 
     private void forkTentativeLane() {
         long stableFrontier = stableLane.getOutputFrontier();
-        long outputFrom = Math.max(stableFrontier, findLiveStart());
+        long outputFrom = Math.max(stableFrontier, findRecentStart());
         tentativeLane = stableLane.branch(outputFrom);
         if (backlog == Backlog.PROCESS) {
             reviser.recordChange(stableFrontier, outputFrom, false);

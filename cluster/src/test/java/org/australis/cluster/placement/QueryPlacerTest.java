@@ -65,8 +65,8 @@ class QueryPlacerTest {
         // Three stages fill a region. With jitter, one way is 138 ms to the opposite region and 113 ms to its
         // neighbour.
         assertThat(assignment.stages().stream().map(stage -> stage.deadlineNanos() / MILLISECOND))
-                .containsExactly(2262L - 153 - 2 * 178, 2262L - 153 - 178, 2262L - 153, 3000L - 600 - 138);
-        // The scan could wait 1,575 ms, and uses half of that but at least 800 ms.
+                .containsExactly(1962L - 153 - 2 * 178, 1962L - 153 - 178, 1962L - 153, 3000L - 900 - 138);
+        // The scan could wait 1,275 ms, and uses half of that but at least 800 ms.
         assertThat(assignment.scans().getFirst().deadlineNanos()).isEqualTo(800 * MILLISECOND);
     }
 

@@ -14,6 +14,9 @@ final class StallDetector {
     /** A stall that ends without new input, such as by a source's last heartbeat on a slow path, may be about to resume. */
     private static final long RECOVERY_NANOS = 2 * Timestamps.SECOND;
 
+    /** Two heartbeat intervals. It applies while the bound, which is twice the timeout, is running out. */
+    private static final long URGENT_SILENCE_NANOS = 200 * Timestamps.MILLISECOND;
+
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
     private List<MissingInput> cause = List.of();
     private long lastStallNanos;
@@ -34,7 +37,10 @@ final class StallDetector {
             cause = List.of();
             return cause;
         }
-        List<MissingInput> currentCause = findCurrentCause(upstreams, producer);
+        boolean isUrgent =
+                newestOriginNanos <= now - timeoutNanos * 8 / 5 && newestOriginNanos >= now - 3 * timeoutNanos;
+        List<MissingInput> currentCause = findCurrentCause(
+                upstreams, producer, isUrgent ? URGENT_SILENCE_NANOS : FeedReceiver.HEDGE_SILENCE_NANOS);
         if (!currentCause.isEmpty()) {
             cause = currentCause;
             lastStallNanos = now;
@@ -44,14 +50,13 @@ final class StallDetector {
         return cause;
     }
 
-    private List<MissingInput> findCurrentCause(List<Upstream> upstreams, MissingInput producer) {
+    private List<MissingInput> findCurrentCause(List<Upstream> upstreams, MissingInput producer, long silenceNanos) {
         List<MissingInput> currentCause = List.of(producer);
         for (Upstream upstream : upstreams) {
-            if (upstream.isProducing(FeedReceiver.HEDGE_SILENCE_NANOS)) {
+            if (upstream.isProducing(silenceNanos)) {
                 return upstream.getStalledOn();
             }
-            if (upstream.isResponsive(FeedReceiver.HEDGE_SILENCE_NANOS)
-                    && !upstream.getStalledOn().isEmpty()) {
+            if (upstream.isResponsive(silenceNanos) && !upstream.getStalledOn().isEmpty()) {
                 currentCause = upstream.getStalledOn();
             }
         }

@@ -66,7 +66,10 @@ final class Freshness implements Invariant {
                 return Optional.of("row " + row + " was due at " + Row.formatTime(deadline)
                         + (arrivalTime == Timestamps.END
                                 ? " and never arrived"
-                                : " and arrived at " + Row.formatTime(arrivalTime)));
+                                : " and arrived at " + Row.formatTime(arrivalTime))
+                        + (new Reachability(history, subscriber).isJoinedOnlyBySubscriber(sendTick - 1)
+                                ? "; only the subscriber joins the replicas"
+                                : ""));
             }
         }
         return Optional.empty();

@@ -1,5 +1,6 @@
 package org.australis.simulation.invariant;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.config.ClusterConfig;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.ClusterSampler;
@@ -63,6 +65,39 @@ final class Reachability {
         int arrivalTick =
                 earliestArrivalsByTick.getOrDefault(tick + 1, Map.of()).getOrDefault(Topology.getSourceName(site), 0);
         return arrivalTick > resultTick + 2 + delayTicks;
+    }
+
+    /** Returns whether, while {@code tick} is due, the subscriber reaches two replicas that no path of live nodes joins. */
+    boolean isJoinedOnlyBySubscriber(int tick) {
+        List<String> nodeNames = history.topology().createConfig().nodes().stream()
+                .map(ClusterConfig.Node::name)
+                .toList();
+        for (ClusterSample sample :
+                history.samples().subMap(tick, tick + 2 + delayTicks).values()) {
+            List<String> replicas = sample
+                    .catalog()
+                    .get(QueryEntry.KIND, subscriber.getQuery().name())
+                    .stages()
+                    .getLast()
+                    .replicasByPartition()
+                    .getFirst()
+                    .stream()
+                    .filter(node -> sample.isLinked(subscriber.getProcessName(), node))
+                    .toList();
+            List<String> joinedNodes =
+                    new ArrayList<>(replicas.stream().limit(1).toList());
+            for (int index = 0; index < joinedNodes.size(); index++) {
+                for (String node : nodeNames) {
+                    if (!joinedNodes.contains(node) && sample.isLinked(joinedNodes.get(index), node)) {
+                        joinedNodes.add(node);
+                    }
+                }
+            }
+            if (!joinedNodes.containsAll(replicas)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Maps each process to the first tick at which what it holds at {@code tick} could reach the subscriber. */
