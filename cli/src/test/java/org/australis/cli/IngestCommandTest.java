@@ -1,12 +1,11 @@
 package org.australis.cli;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,8 +26,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The ingest command, against a node in this JVM. Each test has its own table. */
 @Timeout(120)
@@ -140,51 +137,51 @@ class IngestCommandTest {
         assertThat(readRecord("paced")).isEqualTo("1,11,10 1,11,90");
     }
 
-    /** The killed process has rows 1 to 3 in segments, and the rows at second 5 behind no boundary yet. */
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            continues | 6,1,60 6,2,61                                           | ' 1,11,60 2,12,61'
-            replays   | 1,1,10 2,2,20 3,1,30 5,1,50 5,2,51 5,2,51 6,1,60 6,2,61 | ' 1,11,60 2,12,61'
-            ends      | ''                                                      | ''
-            """)
-    void standardInputSurvivesAKillDuringAnOutage(String table, String laterRows, String expectedSuffix)
-            throws Exception {
-        createTable(table, 1, 2);
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Main.class.getName(),
-                        "ingest",
-                        table,
-                        "--cluster",
-                        directory.toString())
-                .start();
-        try (Writer input = process.outputWriter(StandardCharsets.UTF_8)) {
-            BufferedReader messages = process.errorReader(StandardCharsets.UTF_8);
-            input.append(formatRows("1,1,10", "2,2,20")).flush();
-            assertThat(messages.lines().anyMatch(line -> line.contains("rows read 2,")))
-                    .isTrue();
+    /** Each killed process has rows 1 to 3 in segments, and no boundary has passed its rows at second 5. */
+    @Test
+    void standardInputSurvivesAKillDuringAnOutage() throws Exception {
+        List<Process> processes = new ArrayList<>();
+        try {
+            for (String table : List.of("continues", "replays", "ends")) {
+                createTable(table, 1, 2);
+                processes.add(startIngestProcess(table));
+            }
+            writeInputUntil(processes, formatRows("1,1,10", "2,2,20"), ".*rows read 2,.*");
             node.close();
-            input.append(formatRows("3,1,30", "5,1,50", "5,2,51", "5,2,51").replace("ts,id,n\n", ""))
-                    .flush();
-            assertThat(messages.lines()
-                            .anyMatch(line ->
-                                    line.contains("rows read 6, sent 3, acknowledged 0") && line.contains("retrying")))
-                    .isTrue();
-            process.toHandle().destroyForcibly();
+            writeInputUntil(
+                    processes,
+                    formatRows("3,1,30", "5,1,50", "5,2,51", "5,2,51").replace("ts,id,n\n", ""),
+                    ".*rows read 6, sent 3, acknowledged 0.*retrying");
         } finally {
-            process.destroyForcibly().waitFor();
-            node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
+            for (Process process : processes) {
+                process.destroyForcibly().waitFor();
+            }
         }
+        node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
 
-        String text = laterRows.isEmpty() ? formatRows() : formatRows(laterRows.split(" "));
-        assertThat(runWithInput(text, "ingest", table, "--close")
-                        .assertSuccess()
-                        .errors())
-                .contains("3 unsent rows");
-        assertThat(readRecord(table)).isEqualTo("1,11,10 2,12,20 1,11,30 1,11,50 2,12,51 2,12,51" + expectedSuffix);
+        String recoveredRows = "1,11,10 2,12,20 1,11,30 1,11,50 2,12,51 2,12,51";
+        assertThat(resumeIngest("continues", "6,1,60", "6,2,61")).isEqualTo(recoveredRows + " 1,11,60 2,12,61");
+        assertThat(resumeIngest("replays", "1,1,10", "2,2,20", "3,1,30", "5,1,50", "5,2,51", "5,2,51", "6,1,60"))
+                .isEqualTo(recoveredRows + " 1,11,60");
+        assertThat(resumeIngest("ends")).isEqualTo(recoveredRows);
+    }
+
+    private static Process startIngestProcess(String table) throws IOException {
+        return new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), Main.class.getName(), "ingest", table, "--cluster", directory.toString()).start();
+    }
+
+    private static void writeInputUntil(List<Process> processes, String text, String expectedProgressPattern) throws IOException {
+        for (Process process : processes) {
+            process.outputWriter(StandardCharsets.UTF_8).append(text).flush();
+        }
+        assertThat(processes).allMatch(process -> process.errorReader(StandardCharsets.UTF_8).lines().anyMatch(line -> line.matches(expectedProgressPattern)));
+    }
+
+    /** Ingests {@code rows}, closes the streams and returns the record. */
+    private static String resumeIngest(String table, String... rows) {
+        assertThat(runWithInput(formatRows(rows), "ingest", table, "--close").assertSuccess().errors()).contains("3 unsent rows");
         assertThat(directory.resolve("spool").resolve(table)).isEmptyDirectory();
+        return readRecord(table);
     }
 
     /** Stream N has site 10 + N. */
