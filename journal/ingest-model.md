@@ -36,8 +36,9 @@ those steps merged, 3 nodes, 2 epochs, 3 terms, 1 segment and 1 fault took 2.1 m
 measured one by one. The second `TermStart` raised that to 4.7 million.
 
 The very first run reported no error in 867 states, because no node ever became a candidate. That is why `check.sh`
-requires counterexamples for planted bugs. Two of those, committing without one member and acknowledging before the sync,
-needed a disk fault to show: a member that has committed an entry refuses a primary that lacks it, so without one the partition only stops.
+requires counterexamples for planted bugs. One of those, acknowledging before the sync, exposed a second flaw of the model:
+it allowed a disk fault only if another member had all committed entries, which assumes what is to be shown. A member
+that never lost its disk now counts as a survivor, whatever it holds.
 
 Two larger searches were stopped after 500 s, beyond 20 million states, without a counterexample: 3 members with 3 terms,
 1 segment and 2 faults, and 3 members with 2 epochs, 2 terms, 1 segment and 2 faults.

@@ -53,6 +53,7 @@ byte members[EPOCH_COUNT + 1] = BIT(SET_SIZE) - 1;
 /* History, for the property and the bounds. */
 byte committed_log[MAX_LOG_LENGTH + 1];
 byte committed_length;
+byte rolled_back_nodes;
 byte used_terms[TERM_COUNT];
 byte term_count, segment_count, fault_count;
 
@@ -179,6 +180,7 @@ inline try_commit(n) {
 
 inline restart_process(n) {
     fault_count++;
+    rolled_back_nodes = (fault_count < FAULT_COUNT -> rolled_back_nodes : 0);
     end_role(n);
     process[n].trusted = false;
     process[n].survey_complete = false;
@@ -199,10 +201,10 @@ inline roll_back_disk(n, new_length) {
     disk[n].commit_index = 0
 }
 
-/* The premise of the no-loss promise: another member of the set that committed last has all committed entries. */
+/* The premise of the no-loss promise: another member of the set that committed last has its own disk, or has caught up. */
 #define LAST_COMMITTED committed_log[committed_length]
 #define SURVIVES(n, m) (m != n && m < NODE_COUNT && IS_MEMBER(m, EPOCH_OF(LAST_COMMITTED)) \
-    && disk[m].log[committed_length] == LAST_COMMITTED)
+    && ((rolled_back_nodes & BIT(m)) == 0 || disk[m].log[committed_length] == LAST_COMMITTED))
 #define HAS_SURVIVOR(n) (SURVIVES(n, 0) || SURVIVES(n, 1) || SURVIVES(n, 2) || SURVIVES(n, 3))
 
 /* SetChanger: compare-and-set of any set that has the proposer and at least one more node. */
@@ -258,7 +260,11 @@ end:
     }
     :: atomic { /* An old or empty disk, with or without a reboot */
         fault_count < FAULT_COUNT && HAS_SURVIVOR(self) ->
-        d_step { restart_process(self); roll_back_disk(self, disk[self].length) }
+        d_step {
+            rolled_back_nodes = rolled_back_nodes | BIT(self);
+            restart_process(self);
+            roll_back_disk(self, disk[self].length)
+        }
         do
         :: d_step { disk[self].length > 0 -> roll_back_disk(self, disk[self].length - 1) }
         :: boot_epoch[self] = 0; break

@@ -1,6 +1,5 @@
 package org.australis.cli;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -10,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -167,19 +167,36 @@ class IngestCommandTest {
     }
 
     private static Process startIngestProcess(String table) throws IOException {
-        return new ProcessBuilder(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), Main.class.getName(), "ingest", table, "--cluster", directory.toString()).start();
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "ingest",
+                        table,
+                        "--cluster",
+                        directory.toString())
+                .start();
     }
 
-    private static void writeInputUntil(List<Process> processes, String text, String expectedProgressPattern) throws IOException {
+    private static void writeInputUntil(List<Process> processes, String text, String expectedProgressPattern)
+            throws IOException {
         for (Process process : processes) {
             process.outputWriter(StandardCharsets.UTF_8).append(text).flush();
         }
-        assertThat(processes).allMatch(process -> process.errorReader(StandardCharsets.UTF_8).lines().anyMatch(line -> line.matches(expectedProgressPattern)));
+        assertThat(processes)
+                .allMatch(process -> process.errorReader(StandardCharsets.UTF_8)
+                        .lines()
+                        .anyMatch(line -> line.matches(expectedProgressPattern)));
     }
 
     /** Ingests {@code rows}, closes the streams and returns the record. */
     private static String resumeIngest(String table, String... rows) {
-        assertThat(runWithInput(formatRows(rows), "ingest", table, "--close").assertSuccess().errors()).contains("3 unsent rows");
+        assertThat(runWithInput(formatRows(rows), "ingest", table, "--close")
+                        .assertSuccess()
+                        .errors())
+                .contains("3 unsent rows");
         assertThat(directory.resolve("spool").resolve(table)).isEmptyDirectory();
         return readRecord(table);
     }
