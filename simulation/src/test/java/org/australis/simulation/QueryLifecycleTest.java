@@ -16,6 +16,7 @@ import org.australis.core.batch.BatchBuilder;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
@@ -34,7 +35,14 @@ class QueryLifecycleTest {
         assertThat(history.subscribers()).allMatch(subscriber -> subscriber.getQueryStart() > Timestamps.BEGINNING);
         for (SubscriberHistory subscriber : history.subscribers()) {
             QueryTemplate template = subscriber.getQuery().template();
-            assertThat(history.reference().computeResult(template, (_, _) -> true))
+            // The start is part of the definition of these operators.
+            long inputStart = switch (template) {
+                case LAG_AND_ROWS, THROTTLE -> subscriber.getQueryStart();
+                case CLUSTER -> subscriber.getQueryStart() - 300 * Timestamps.MILLISECOND;
+                default -> Timestamps.BEGINNING;
+            };
+            assertThat(history.reference()
+                            .computeResult(template, (_, tick) -> InputData.getTickStart(tick) >= inputStart))
                     .as("%s", template)
                     .containsAll(subscriber.listRows(QueryEvent.Stable.class));
         }

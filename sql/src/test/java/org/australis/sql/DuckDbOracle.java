@@ -9,6 +9,7 @@ import java.sql.Statement;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -58,8 +59,12 @@ final class DuckDbOracle implements AutoCloseable {
                 for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
                     boolean isTimestamp =
                             result.getMetaData().getColumnTypeName(column).equals("TIMESTAMP");
+                    Object value =
+                            isTimestamp ? result.getObject(column, LocalDateTime.class) : result.getObject(column);
                     values.add(formatValue(
-                            isTimestamp ? result.getObject(column, LocalDateTime.class) : result.getObject(column)));
+                            value instanceof java.sql.Array array
+                                    ? Arrays.asList((Object[]) array.getArray())
+                                    : value));
                 }
                 rows.add(values.toString());
             }
@@ -83,6 +88,8 @@ final class DuckDbOracle implements AutoCloseable {
     private static String formatValue(Object value) {
         return switch (value) {
             case null -> "NULL";
+            case List<?> elements ->
+                elements.stream().map(DuckDbOracle::formatValue).toList().toString();
             case Number number -> String.format(Locale.ROOT, "%.11g", number.doubleValue() + 0.0);
             case LocalDateTime time -> time.toInstant(ZoneOffset.UTC).toString();
             default -> value.toString();

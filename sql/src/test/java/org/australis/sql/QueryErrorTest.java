@@ -39,7 +39,7 @@ class QueryErrorTest {
             SELECT k FROM a WHERE ^tag = k ==> types VARCHAR and INT do not match
             SELECT k FROM a WHERE ^ts > 'noon' ==> 'noon' is not a valid TIMESTAMP
             SELECT k FROM a WHERE ^k + 1 ==> must be BOOLEAN
-            SELECT CAST(x AS ^REAL) FROM a ==> type 'REAL' is not supported
+            SELECT CAST(x AS ^FLOAT) FROM a ==> type 'FLOAT' is not supported
             SELECT CAST(tag AS ^VARCHAR(2)) FROM a ==> takes no parameter
             SELECT ^1e999 FROM a ==> out of range for DOUBLE
             SELECT ^RAND() FROM a ==> RAND is nondeterministic
@@ -54,6 +54,11 @@ class QueryErrorTest {
             SELECT ^x FROM $w GROUP BY window_end ==> column 'x' must be in GROUP BY
             SELECT MAX(^SUM(x)) FROM $w GROUP BY window_end ==> not allowed here
             SELECT k FROM a WHERE ^SUM(x) > 1 ==> not allowed here
+            SELECT ^STDDEV(ts) FROM $w GROUP BY window_end ==> must be a number
+            SELECT ^ARG_MAX(k) FROM $w GROUP BY window_end ==> must be 2, but is 1
+            SELECT ^ARRAY_AGG(DISTINCT k ORDER BY x) FROM $w GROUP BY window_end ==> can be ordered only by x
+            SELECT ^ARRAY_AGG(k) < ARRAY_AGG(site) FROM $w GROUP BY window_end ==> cannot be applied to INT ARRAY
+            SELECT ^LAST_VALUE(x) OVER (ORDER BY ts ROWS 2 PRECEDING) FROM a ==> ARG_MAX(x, time)
             SELECT ^SUM(tag) FROM $w GROUP BY window_end ==> must be a number
             SELECT COUNT(*) FROM $w GROUP BY window_end, ^1 ==> cannot contain an aggregate
             SELECT k FROM $w ^GROUP BY ROLLUP(window_end, k) ==> include window_start and window_end

@@ -96,3 +96,29 @@ SELECT * FROM (SELECT window_end, site, k, RANK() OVER (PARTITION BY window_end,
                FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND))
                GROUP BY window_end, GROUPING SETS (site, k, ()))
 WHERE site IS NULL AND row_rank <= 2;
+
+CREATE QUERY variances AS
+SELECT window_end, k, STDDEV(x), STDDEV_POP(x), STDDEV_SAMP(site), VARIANCE(DISTINCT x), VAR_POP(x) FILTER (WHERE site > 1),
+       VAR_SAMP(CAST(x AS DECIMAL(6, 2)))
+FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '100' MILLISECOND, INTERVAL '1' SECOND)) GROUP BY window_end, k;
+
+CREATE QUERY values_at_extrema AS
+SELECT window_end, site, ARG_MAX(tag, x * 100 + CHAR_LENGTH(tag) + POSITION('w' IN tag)), ARG_MIN(k, x * 100 + k),
+       MAX_BY(x, tag || CAST(x + 100 AS VARCHAR)) FILTER (WHERE k > 1), MIN_BY(ts, ts)
+FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '100' MILLISECOND, INTERVAL '1' SECOND)) GROUP BY window_end, site;
+
+CREATE QUERY arrays AS
+SELECT window_end, site, ARRAY_AGG(tag ORDER BY x DESC, k NULLS LAST, tag), ARRAY_AGG(DISTINCT k ORDER BY k DESC),
+       ARRAY_AGG(x ORDER BY ts, x) FILTER (WHERE k > 2), ARRAY_AGG(k > 1 ORDER BY tag DESC, k)
+FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '100' MILLISECOND, INTERVAL '1' SECOND)) GROUP BY window_end, site;
+
+CREATE QUERY variances_extrema_and_arrays_over_frames AS
+SELECT ts, VAR_POP(x) OVER last_second, ARG_MAX(k, x * 100 + k) OVER last_second, STDDEV(x) OVER last_rows,
+       ARG_MIN(k, x * 100 + k) OVER last_rows, ARRAY_AGG(k) OVER last_rows
+FROM a WINDOW last_second AS (PARTITION BY site ORDER BY ts RANGE INTERVAL '1' SECOND PRECEDING),
+              last_rows AS (PARTITION BY site ORDER BY ts, x, k ROWS 3 PRECEDING);
+
+CREATE QUERY real_values AS
+WITH reals AS (SELECT window_end, k, CAST(x / 3 AS REAL) AS y FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND)))
+SELECT window_end, y, y * y + 1, y / 7, y + 1e-3, -y, COALESCE(y, 0.5), y IN (0.25, 1), CAST('0.1' AS REAL), SUM(y), MAX(y - k)
+FROM reals GROUP BY window_end, y;

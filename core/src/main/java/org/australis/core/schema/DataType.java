@@ -1,22 +1,35 @@
 package org.australis.core.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A SQL type.
  *
  * @param precision fractional-second digits of a TIMESTAMP, or total digits (at most 18) of a DECIMAL; otherwise 0
  * @param scale fractional digits of a DECIMAL; otherwise 0
+ * @param elementType the type of the elements of an ARRAY; otherwise null
  */
-public record DataType(Kind kind, int precision, int scale, boolean nullable) {
+public record DataType(
+        Kind kind,
+        int precision,
+        int scale,
+        boolean nullable,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DataType elementType) {
     public static final DataType BOOLEAN = of(Kind.BOOLEAN);
     public static final DataType INT = of(Kind.INT);
     public static final DataType BIGINT = of(Kind.BIGINT);
+    public static final DataType REAL = of(Kind.REAL);
     public static final DataType DOUBLE = of(Kind.DOUBLE);
     public static final DataType VARCHAR = of(Kind.VARCHAR);
     public static final DataType BINARY = of(Kind.BINARY);
     public static final DataType INTERVAL = of(Kind.INTERVAL);
     public static final DataType TIMESTAMP = new DataType(Kind.TIMESTAMP, 9, 0, false);
 
-    /** A logical type. TIMESTAMP and INTERVAL are nanoseconds, DECIMAL is unscaled, and BOOLEAN is 0 or 1. */
+    /**
+     * A logical type. TIMESTAMP and INTERVAL are nanoseconds, DECIMAL is unscaled, BOOLEAN is 0 or 1, REAL is a double
+     * that a float can hold, and ARRAY is JSON text.
+     */
     public enum Kind {
         BOOLEAN(PhysicalType.INT),
         INT(PhysicalType.INT),
@@ -26,13 +39,23 @@ public record DataType(Kind kind, int precision, int scale, boolean nullable) {
         VARCHAR(PhysicalType.BYTES),
         BINARY(PhysicalType.BYTES),
         TIMESTAMP(PhysicalType.LONG),
-        INTERVAL(PhysicalType.LONG);
+        INTERVAL(PhysicalType.LONG),
+        REAL(PhysicalType.DOUBLE),
+        ARRAY(PhysicalType.BYTES);
 
         private final PhysicalType physicalType;
 
         Kind(PhysicalType physicalType) {
             this.physicalType = physicalType;
         }
+    }
+
+    public DataType(Kind kind, int precision, int scale, boolean nullable) {
+        this(kind, precision, scale, nullable, null);
+    }
+
+    public static DataType createArray(DataType elementType) {
+        return new DataType(Kind.ARRAY, 0, 0, false, elementType.withNullable(true));
     }
 
     private static DataType of(Kind kind) {
@@ -44,7 +67,7 @@ public record DataType(Kind kind, int precision, int scale, boolean nullable) {
     }
 
     public DataType withNullable(boolean isNullable) {
-        return new DataType(kind, precision, scale, isNullable);
+        return new DataType(kind, precision, scale, isNullable, elementType);
     }
 
     @Override
@@ -52,6 +75,7 @@ public record DataType(Kind kind, int precision, int scale, boolean nullable) {
         return switch (kind) {
             case TIMESTAMP -> "TIMESTAMP(" + precision + ")";
             case DECIMAL -> "DECIMAL(" + precision + ", " + scale + ")";
+            case ARRAY -> elementType + " ARRAY";
             default -> kind.name();
         };
     }

@@ -26,6 +26,9 @@ final class ValueConverter {
             case BIGINT -> Long.valueOf(convertInteger(type, value, Long.MIN_VALUE, Long.MAX_VALUE));
             case DECIMAL -> convertDecimal(type, value);
             case DOUBLE -> Double.valueOf(convertDouble(type, value));
+            case REAL -> Float.valueOf(convertReal(type, value));
+            case ARRAY ->
+                throw createError(value, "cannot be converted to " + type + "; only ARRAY_AGG creates arrays");
             case VARCHAR -> requireText(type, value);
             case BINARY -> convertBinary(type, value);
             case TIMESTAMP -> convertTimestamp(type, value);
@@ -98,6 +101,20 @@ final class ValueConverter {
             return ((Number) value).doubleValue();
         }
         return NumberParser.parseDouble(value instanceof Number ? value.toString() : requireText(type, value));
+    }
+
+    private static float convertReal(DataType type, Object value) {
+        double number = convertDouble(type, value);
+        // Decimal digits are rounded directly if the double is so close to the midpoint of two floats that they matter.
+        boolean isNearMidpoint =
+                Double.isFinite(number) && (float) Math.nextDown(number) != (float) Math.nextUp(number);
+        float rounded = isNearMidpoint && !(value instanceof Double)
+                ? readDecimal(type, value).floatValue()
+                : (float) number;
+        if (Float.isInfinite(rounded) && Double.isFinite(number)) {
+            throw createError(value, "is out of range for " + type);
+        }
+        return rounded;
     }
 
     private static byte[] convertBinary(DataType type, Object value) {

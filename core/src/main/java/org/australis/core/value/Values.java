@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
@@ -19,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts column values to and from Java objects, text and JSON.
  *
- * <p>The Java classes are Boolean, Integer, Long, BigDecimal, Double, String, byte[], Instant and Duration, and null is
- * SQL NULL. An invalid value throws an INVALID {@link AustralisException} that names the value and the cause, and appends
- * nothing; the caller adds the row and column. To append whole rows or nothing, convert every value first.
+ * <p>The Java classes are Boolean, Integer, Long, BigDecimal, Float, Double, String, byte[], Instant, Duration and List,
+ * and null is SQL NULL. An invalid value throws an INVALID {@link AustralisException} that names the value and the cause,
+ * and appends nothing; the caller adds the row and column. To append whole rows or nothing, convert every value first.
  */
 public final class Values {
     private Values() {}
@@ -80,6 +82,7 @@ public final class Values {
         switch (value) {
             case null -> builder.appendNull();
             case Double number -> builder.appendDouble(number);
+            case Float number -> builder.appendDouble(number);
             case Integer number -> builder.appendInt(number);
             case Long number -> builder.appendLong(number);
             case Instant instant -> builder.appendLong(Timestamps.fromInstant(instant));
@@ -102,7 +105,11 @@ public final class Values {
         return switch (column) {
             case Column.Ints ints -> decodeInteger(type, ints.values()[row]);
             case Column.Longs longs -> decodeInteger(type, longs.values()[row]);
+            case Column.Doubles doubles when type.kind() == DataType.Kind.REAL -> (float) doubles.values()[row];
             case Column.Doubles doubles -> doubles.values()[row];
+            case Column.Bytes bytes
+            when type.kind() == DataType.Kind.ARRAY ->
+                ArrayValues.parseArray(bytes.getString(row), Objects.requireNonNull(type.elementType()));
             case Column.Bytes bytes ->
                 type.kind() == DataType.Kind.VARCHAR
                         ? bytes.getString(row)
@@ -119,7 +126,8 @@ public final class Values {
             case DECIMAL -> BigDecimal.valueOf(value, type.scale());
             case TIMESTAMP -> Timestamps.toInstant(value);
             case INTERVAL -> Duration.ofNanos(value);
-            case DOUBLE, VARCHAR, BINARY -> throw new IllegalArgumentException(type + " is not stored as an integer");
+            case REAL, DOUBLE, VARCHAR, BINARY, ARRAY ->
+                throw new IllegalArgumentException(type + " is not stored as an integer");
         };
     }
 
@@ -129,10 +137,11 @@ public final class Values {
         return value == null ? null : formatObject(value);
     }
 
-    /** Formats a Java value. Timestamps and intervals are ISO 8601, and BINARY is Base64. */
+    /** Formats a Java value. Timestamps and intervals are ISO 8601, BINARY is Base64, and an array is JSON. */
     public static String formatObject(Object value) {
         return switch (value) {
             case BigDecimal decimal -> decimal.toPlainString();
+            case List<?> elements -> ArrayValues.formatArray(elements);
             case byte[] bytes -> Base64.getEncoder().encodeToString(bytes);
             default -> value.toString();
         };
@@ -140,10 +149,22 @@ public final class Values {
 
     /** Writes one JSON value. NaN and the infinities are strings, as are the types that JSON lacks. */
     public static void writeJson(JsonGenerator generator, Column column, int row, DataType type) throws IOException {
-        switch (readObject(column, row, type)) {
+        writeJsonValue(generator, readObject(column, row, type));
+    }
+
+    static void writeJsonValue(JsonGenerator generator, @Nullable Object object) throws IOException {
+        switch (object) {
             case null -> generator.writeNull();
+            case List<?> elements -> {
+                generator.writeStartArray();
+                for (Object element : elements) {
+                    writeJsonValue(generator, element);
+                }
+                generator.writeEndArray();
+            }
             case Boolean flag -> generator.writeBoolean(flag);
-            case Double number when !Double.isFinite(number) -> generator.writeString(formatObject(number));
+            case Number number
+            when !Double.isFinite(number.doubleValue()) -> generator.writeString(formatObject(number));
             case Number number -> generator.writeNumber(formatObject(number));
             case Object value -> generator.writeString(formatObject(value));
         }
@@ -151,14 +172,22 @@ public final class Values {
 
     /** Returns the value that {@link #writeJson} writes, as a tree node. */
     public static JsonNode readJson(Column column, int row, DataType type) {
+        return createJsonNode(readObject(column, row, type));
+    }
+
+    private static JsonNode createJsonNode(@Nullable Object object) {
         JsonNodeFactory factory = JsonNodeFactory.instance;
-        return switch (readObject(column, row, type)) {
+        return switch (object) {
             case null -> factory.nullNode();
             case Boolean flag -> factory.booleanNode(flag);
             case Integer number -> factory.numberNode(number);
             case Long number -> factory.numberNode(number);
             case BigDecimal number -> factory.numberNode(number);
             case Double number when Double.isFinite(number) -> factory.numberNode(number);
+            case Float number when Float.isFinite(number) -> factory.numberNode(number);
+            case List<?> elements ->
+                factory.arrayNode()
+                        .addAll(elements.stream().map(Values::createJsonNode).toList());
             case Object value -> factory.textNode(formatObject(value));
         };
     }

@@ -36,6 +36,9 @@ interface Accumulator {
                         ? new BytesExtremumAccumulator(isMaximum)
                         : new NumericExtremumAccumulator(type, isMaximum);
             }
+            case MOMENTS -> new VarianceAccumulator();
+            case FIRST_VALUE -> new FirstValueAccumulator(state.order());
+            case SORTED_VALUES -> new ArrayAccumulator(state.order());
             case DISTINCT_VALUES -> new DistinctAccumulator(type);
         };
     }

@@ -7,6 +7,7 @@ import org.australis.core.schema.Schema;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PartialAggregateLayout;
 import org.australis.engine.plan.PartialAggregateLayout.State;
+import org.australis.engine.plan.SortKey;
 import org.australis.engine.state.KeyTable;
 
 /**
@@ -44,7 +45,10 @@ record Aggregation(
         List<Integer> stateKeys = IntStream.rangeClosed(1, keys.size()).boxed().toList();
         int[] inputColumns = IntStream.concat(
                         keys.stream().mapToInt(Integer::intValue),
-                        states.stream().mapToInt(State::argument))
+                        states.stream()
+                                .flatMapToInt(state -> IntStream.concat(
+                                        IntStream.of(state.argument()),
+                                        state.order().stream().mapToInt(SortKey::column))))
                 .filter(column -> column >= 0)
                 .distinct()
                 .toArray();

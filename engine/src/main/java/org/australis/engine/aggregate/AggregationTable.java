@@ -173,6 +173,8 @@ final class AggregationTable implements BucketState {
         return switch (getAccumulator(firstState)) {
             case CountAccumulator rowCounts -> buildTotalColumn(call, rowCounts);
             case DistinctAccumulator distinctValues -> buildDistinctColumn(call, distinctValues);
+            case FirstValueAccumulator firstValues -> firstValues.buildResults(call, groups.size());
+            case ArrayAccumulator arrays -> arrays.buildResults(call, groups.size());
             case Accumulator extrema -> extrema.exportStates(groups.size()).getFirst();
         };
     }
@@ -184,7 +186,11 @@ final class AggregationTable implements BucketState {
         }
         return call.kind() == AggregateCall.Kind.COUNT
                 ? new Column.Longs(valueCounts, null)
-                : buildSumColumn(call, (SumAccumulator) getAccumulator(State.of(StateKind.SUM, call)), valueCounts);
+                : buildSumColumn(
+                        call,
+                        (SumAccumulator) getAccumulator(
+                                PartialAggregateLayout.listCallStates(call).getLast()),
+                        valueCounts);
     }
 
     private Column buildDistinctColumn(AggregateCall call, DistinctAccumulator distinctValues) {
@@ -193,7 +199,7 @@ final class AggregationTable implements BucketState {
             return new Column.Longs(valueCounts, null);
         }
         DistinctAccumulator.Pairs pairs = distinctValues.listPairs();
-        SumAccumulator sums = SumAccumulator.create(pairs.values().physicalType());
+        SumAccumulator sums = SumAccumulator.create(call);
         sums.resize(groups.size());
         for (int pair = 0; pair < pairs.groups().length; pair++) {
             sums.updateSum(pairs.groups()[pair], pairs.values(), pair, 1);

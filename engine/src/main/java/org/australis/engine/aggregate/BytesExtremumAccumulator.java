@@ -31,18 +31,23 @@ final class BytesExtremumAccumulator implements Accumulator {
         for (int index = 0; index < input.count(); index++) {
             int row = input.rows()[index];
             int group = input.groups()[index];
-            if (values.isNull(row)) {
-                continue;
-            }
-            byte[] current = extrema[group];
-            int from = values.offsets()[row];
-            int to = values.offsets()[row + 1];
-            if (current == null
-                    || direction * Arrays.compareUnsigned(values.data(), from, to, current, 0, current.length) > 0) {
-                extrema[group] = Arrays.copyOfRange(values.data(), from, to);
-                valueBytes += to - from - (current == null ? 0 : current.length);
+            if (!values.isNull(row)) {
+                updateExtremum(group, values.data(), values.offsets()[row], values.offsets()[row + 1]);
             }
         }
+    }
+
+    /** Adds the value {@code data[from..to)} to a group. */
+    void updateExtremum(int group, byte[] data, int from, int to) {
+        byte[] current = extrema[group];
+        if (current == null || direction * Arrays.compareUnsigned(data, from, to, current, 0, current.length) > 0) {
+            extrema[group] = Arrays.copyOfRange(data, from, to);
+            valueBytes += to - from - (current == null ? 0 : current.length);
+        }
+    }
+
+    byte @Nullable [] getExtremum(int group) {
+        return extrema[group];
     }
 
     @Override

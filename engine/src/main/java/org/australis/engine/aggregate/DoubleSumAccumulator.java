@@ -164,7 +164,7 @@ final class DoubleSumAccumulator implements SumAccumulator {
         return count;
     }
 
-    private void addTerm(int group, double value) {
+    void addTerm(int group, double value) {
         double high = parts[2 * group];
         double low = parts[2 * group + 1];
         double newHigh = high + value;
@@ -216,7 +216,7 @@ final class DoubleSumAccumulator implements SumAccumulator {
         return (double) Long.reverse(bits) / LOW_BITS_SCALE * Math.ulp(high);
     }
 
-    private WideSum computeWideSum(int group) {
+    WideSum computeWideSum(int group) {
         return Objects.requireNonNullElse(findOverflow(group), WideSum.ZERO)
                 .addTerm(parts[2 * group], 1)
                 .addTerm(parts[2 * group + 1], 1);
@@ -226,7 +226,7 @@ final class DoubleSumAccumulator implements SumAccumulator {
         return overflows == null ? null : overflows.get(group);
     }
 
-    private void addOverflow(int group, WideSum term) {
+    void addOverflow(int group, WideSum term) {
         if (overflows == null) {
             overflows = new Int2ObjectOpenHashMap<>();
         }

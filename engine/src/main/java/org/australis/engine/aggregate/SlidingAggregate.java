@@ -21,7 +21,8 @@ interface SlidingAggregate {
     static SlidingAggregate create(AggregateCall call) {
         return switch (call.kind()) {
             case MIN, MAX -> new SlidingExtremum(call);
-            case COUNT, SUM, AVG -> new SlidingTotal(call);
+            case ARG_MIN, ARG_MAX, ARRAY_AGG -> new SlidingSortedValues(call);
+            case COUNT, SUM, AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> new SlidingTotal(call);
         };
     }
 }

@@ -12,7 +12,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.state.KeyTable;
 import org.jspecify.annotations.Nullable;
 
-/** A sliding COUNT, SUM or AVG. The sums are exact, so subtracting a row leaves no rounding error behind. */
+/** A sliding count, sum, mean or variance. The sums are exact, so subtracting a row leaves no rounding error behind. */
 final class SlidingTotal implements SlidingAggregate {
     private final AggregateCall call;
     private final @Nullable SumAccumulator sums;
@@ -27,7 +27,7 @@ final class SlidingTotal implements SlidingAggregate {
     SlidingTotal(AggregateCall call) {
         this.call = call;
         PhysicalType type = call.argumentType().physicalType();
-        sums = call.kind() == AggregateCall.Kind.COUNT ? null : SumAccumulator.create(type);
+        sums = call.kind() == AggregateCall.Kind.COUNT ? null : SumAccumulator.create(call);
         pairs = call.distinct() && call.argument() >= 0 ? new KeyTable(List.of(PhysicalType.INT, type), 0) : null;
     }
 

@@ -10,10 +10,10 @@ interface SumAccumulator extends Accumulator {
     /** Adds one value if {@code sign} is 1, and removes one that was added if it is -1. */
     void updateSum(int group, Column values, int row, int sign);
 
-    /** Appends the SUM or AVG of {@code valueCount > 0} values, or returns false if the result type cannot hold it. */
+    /** Appends the result for {@code valueCount > 0} values, or returns false if the result type cannot hold it. */
     boolean appendValue(AggregateCall call, int group, long valueCount, ColumnBuilder result);
 
-    /** Appends the SUM or AVG, or NULL for no values or an overflow. Returns the number of overflows, 0 or 1. */
+    /** Appends the result, or NULL for no values or an overflow. Returns the number of overflows, 0 or 1. */
     default int appendResult(AggregateCall call, int group, long valueCount, ColumnBuilder result) {
         if (valueCount > 0 && appendValue(call, group, valueCount, result)) {
             return 0;
@@ -24,5 +24,10 @@ interface SumAccumulator extends Accumulator {
 
     static SumAccumulator create(PhysicalType argumentType) {
         return argumentType == PhysicalType.DOUBLE ? new DoubleSumAccumulator() : new IntegerSumAccumulator();
+    }
+
+    static SumAccumulator create(AggregateCall call) {
+        boolean isLinear = call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG;
+        return isLinear ? create(call.argumentType().physicalType()) : new VarianceAccumulator();
     }
 }

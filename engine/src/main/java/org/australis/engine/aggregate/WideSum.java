@@ -42,6 +42,20 @@ record WideSum(
                 nanCount + other.nanCount);
     }
 
+    boolean isFinite() {
+        return positiveInfinityCount == 0 && negativeInfinityCount == 0 && nanCount == 0;
+    }
+
+    /** Returns the square of a finite sum. */
+    WideSum computeSquare() {
+        return new WideSum(mantissa.pow(2), 2 * exponent, 0, 0, 0);
+    }
+
+    /** Returns a multiple of a finite sum. */
+    WideSum multiplyBy(long factor) {
+        return new WideSum(mantissa.multiply(BigInteger.valueOf(factor)), exponent, 0, 0, 0);
+    }
+
     /** Returns the double nearest to this sum divided by a positive {@code divisor}, with ties to even. */
     double divideAndRound(BigInteger divisor) {
         if (nanCount > 0 || (positiveInfinityCount > 0 && negativeInfinityCount > 0)) {
@@ -82,7 +96,7 @@ record WideSum(
         }
         return new WideSum(
                 new BigInteger(mantissa),
-                -reader.readCount(-MIN_EXPONENT),
+                -reader.readCount(-2 * MIN_EXPONENT),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong());

@@ -6,6 +6,7 @@ import static org.australis.engine.expression.Terms.createCall;
 import java.math.RoundingMode;
 import java.util.List;
 import org.australis.core.schema.DataType;
+import org.australis.core.schema.PhysicalType;
 import org.australis.engine.expression.function.DoubleArithmetic;
 import org.australis.engine.expression.function.ExactArithmetic;
 import org.australis.engine.plan.ScalarFunction;
@@ -22,8 +23,9 @@ final class ArithmeticLowering {
             case DIVIDE -> "divide";
             default -> "computeRemainder";
         };
-        if (type.kind() == DataType.Kind.DOUBLE) {
-            return createCall(DoubleArithmetic.class, name, coerce(left, type), coerce(right, type));
+        if (type.physicalType() == PhysicalType.DOUBLE) {
+            Term result = createCall(DoubleArithmetic.class, name, coerce(left, type), coerce(right, type));
+            return coerce(new Operand(result, DataType.DOUBLE), type);
         }
         int scale = type.scale();
         boolean needsNoRounding = switch (function) {

@@ -3,6 +3,7 @@ package org.australis.engine.expression;
 import static org.australis.engine.expression.Terms.createCall;
 
 import java.math.RoundingMode;
+import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.engine.expression.function.Casts;
 import org.australis.engine.expression.function.Comparisons;
@@ -33,6 +34,9 @@ final class CastLowering {
                 default -> cast(new Operand(createCall(Casts.class, "convertToLong", term), DataType.INT), target);
             };
         }
+        if (operand.type().kind() == DataType.Kind.REAL && target.kind() == DataType.Kind.VARCHAR) {
+            return createCall(Casts.class, "formatReal", term);
+        }
         return operand.isDouble() ? castDouble(term, target) : castExact(operand, target);
     }
 
@@ -55,7 +59,8 @@ final class CastLowering {
 
     private static Term castText(Term text, DataType target) {
         return switch (target.kind()) {
-            case VARCHAR, BINARY -> text;
+            case VARCHAR, BINARY, ARRAY -> text;
+            case REAL -> createCall(Casts.class, "parseReal", text);
             case BOOLEAN -> createCall(Casts.class, "parseBoolean", text);
             case DOUBLE -> createCall(Casts.class, "parseDouble", text);
             case TIMESTAMP ->
@@ -67,6 +72,8 @@ final class CastLowering {
     private static Term castDouble(Term value, DataType target) {
         return switch (target.kind()) {
             case DOUBLE -> value;
+            case REAL -> createCall(Casts.class, "roundToReal", value);
+            case ARRAY -> throw AustralisException.invalid("cannot cast a number to " + target);
             case VARCHAR, BINARY -> createCall(Casts.class, "formatDouble", value);
             case BOOLEAN -> createCall(Comparisons.class, "isNotEqual", value, 0.0);
             case INT, BIGINT -> checkRange(createCall(Casts.class, "truncateToLong", value), target);
@@ -85,6 +92,7 @@ final class CastLowering {
                 scale == 0
                         ? createCall(Casts.class, "convertToDouble", value)
                         : createCall(Casts.class, "convertToDouble", value, scale, (double) computePowerOfTen(scale));
+            case REAL, ARRAY -> castDouble(castExact(operand, DataType.DOUBLE), target);
             case TIMESTAMP -> truncateTimestamp(rescale(operand, target), target);
             case INT, BIGINT, DECIMAL, INTERVAL -> rescale(operand, target);
         };

@@ -63,8 +63,8 @@ final class ExpressionLowering {
         }
         return switch (type.kind()) {
             case BOOLEAN -> Terms.createConstant(Long.parseLong(value) != 0);
-            case DOUBLE -> Terms.createConstant(Double.parseDouble(value));
-            case VARCHAR, BINARY -> Terms.createConstant(Text.encode(value));
+            case REAL, DOUBLE -> Terms.createConstant(Double.parseDouble(value));
+            case VARCHAR, BINARY, ARRAY -> Terms.createConstant(Text.encode(value));
             case INT, BIGINT, DECIMAL, TIMESTAMP, INTERVAL -> Terms.createConstant(Long.parseLong(value));
         };
     }

@@ -19,8 +19,8 @@ final class Terms {
         return switch (type.kind()) {
             case BOOLEAN -> boolean.class;
             case INT, BIGINT, DECIMAL, TIMESTAMP, INTERVAL -> long.class;
-            case DOUBLE -> double.class;
-            case VARCHAR, BINARY -> Text.class;
+            case REAL, DOUBLE -> double.class;
+            case VARCHAR, BINARY, ARRAY -> Text.class;
         };
     }
 

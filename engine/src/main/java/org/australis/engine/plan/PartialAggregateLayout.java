@@ -2,6 +2,7 @@ package org.australis.engine.plan;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.PhysicalType;
@@ -13,7 +14,7 @@ import org.australis.core.schema.PhysicalType;
  */
 public final class PartialAggregateLayout {
     /** The number of rows of a group. Every count, sum and average that is not DISTINCT shares it. */
-    public static final State ROW_COUNT = new State(StateKind.ROW_COUNT, -1, PhysicalType.LONG);
+    public static final State ROW_COUNT = new State(StateKind.ROW_COUNT, -1, PhysicalType.LONG, List.of());
 
     private PartialAggregateLayout() {}
 
@@ -24,13 +25,18 @@ public final class PartialAggregateLayout {
         SUM,
         MIN,
         MAX,
-        DISTINCT_VALUES
+        DISTINCT_VALUES,
+        /** The sum of the values, and of the high and low parts of their squares. */
+        MOMENTS,
+        /** The first non-null value in the order of the state. */
+        FIRST_VALUE,
+        SORTED_VALUES
     }
 
-    /** One state over the input column {@code argument}, which has the type {@code argumentType}. */
-    public record State(StateKind kind, int argument, PhysicalType argumentType) {
+    /** One state over the input column {@code argument}. The other components are as in {@link AggregateCall}. */
+    public record State(StateKind kind, int argument, PhysicalType argumentType, List<SortKey> order) {
         public static State of(StateKind kind, AggregateCall call) {
-            return new State(kind, call.argument(), call.argumentType().physicalType());
+            return new State(kind, call.argument(), call.argumentType().physicalType(), call.order());
         }
 
         public List<Field> listFields() {
@@ -39,14 +45,23 @@ public final class PartialAggregateLayout {
                 case ROW_COUNT, NULL_COUNT -> List.of(new Field(name, DataType.BIGINT));
                 case SUM ->
                     argumentType == PhysicalType.DOUBLE
-                            ? List.of(
-                                    new Field(name, DataType.DOUBLE),
-                                    new Field(name + "_low_bits", DataType.BIGINT),
-                                    new Field(name + "_overflow", DataType.BINARY))
+                            ? listDoubleSumFields(name)
                             : List.of(new Field(name, DataType.BIGINT), new Field(name + "_carry", DataType.BIGINT));
                 case MIN, MAX -> List.of(new Field(name, getStorageType().withNullable(true)));
-                case DISTINCT_VALUES -> List.of(new Field(name, DataType.BINARY));
+                case DISTINCT_VALUES, SORTED_VALUES -> List.of(new Field(name, DataType.BINARY));
+                case FIRST_VALUE -> List.of(new Field(name, DataType.BINARY.withNullable(true)));
+                case MOMENTS ->
+                    Stream.of("_sum", "_high_squares", "_low_squares")
+                            .flatMap(suffix -> listDoubleSumFields(name + suffix).stream())
+                            .toList();
             };
+        }
+
+        private static List<Field> listDoubleSumFields(String name) {
+            return List.of(
+                    new Field(name, DataType.DOUBLE),
+                    new Field(name + "_low_bits", DataType.BIGINT),
+                    new Field(name + "_overflow", DataType.BINARY));
         }
 
         private DataType getStorageType() {
@@ -86,6 +101,12 @@ public final class PartialAggregateLayout {
                 }
                 yield call.distinct() ? List.of(distinctValues) : List.of(ROW_COUNT, nullCount);
             }
+            case ARG_MIN, ARG_MAX -> List.of(State.of(StateKind.FIRST_VALUE, call));
+            case ARRAY_AGG -> List.of(State.of(StateKind.SORTED_VALUES, call));
+            case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                call.distinct()
+                        ? List.of(distinctValues)
+                        : List.of(ROW_COUNT, nullCount, State.of(StateKind.MOMENTS, call));
             case SUM, AVG ->
                 call.distinct()
                         ? List.of(distinctValues)

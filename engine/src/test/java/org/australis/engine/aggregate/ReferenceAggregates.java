@@ -5,6 +5,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -14,6 +15,7 @@ import org.australis.engine.operator.RandomRows;
 import org.australis.engine.operator.TestRow;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.AggregateCall.Kind;
+import org.australis.engine.plan.SortKey;
 
 /** The aggregate functions, computed naively with BigDecimal. */
 public final class ReferenceAggregates {
@@ -26,6 +28,13 @@ public final class ReferenceAggregates {
         DataType argumentType = argument < 0 ? DataType.BIGINT : RandomRows.SCHEMA.getType(argument);
         return new AggregateCall(
                 kind, argument, argumentType, distinct, new Field("result", resultType.withNullable(true)));
+    }
+
+    private static AggregateCall createSortedCall(Kind kind, int argument, int orderColumn) {
+        DataType type = RandomRows.SCHEMA.getType(argument);
+        Field result = new Field("result", kind == Kind.ARRAY_AGG ? DataType.createArray(type) : type);
+        return new AggregateCall(
+                kind, argument, type, false, result, List.of(new SortKey(orderColumn, kind == Kind.ARG_MAX, false)));
     }
 
     /** Lists every function over every column of {@link RandomRows#SCHEMA} that it applies to. */
@@ -42,6 +51,16 @@ public final class ReferenceAggregates {
                 }
             }
         }
+        calls.add(createCall(Kind.VAR_POP, RandomRows.DOUBLE, false, DataType.DOUBLE));
+        calls.add(createCall(Kind.VAR_SAMP, RandomRows.MEASUREMENT, false, DataType.DOUBLE));
+        calls.add(createCall(Kind.STDDEV_POP, RandomRows.MEASUREMENT, false, DataType.DOUBLE));
+        calls.add(createCall(Kind.STDDEV_SAMP, RandomRows.DOUBLE, true, DataType.DOUBLE));
+        for (int column = RandomRows.INT; column <= RandomRows.VARCHAR; column++) {
+            int orderColumn = column % RandomRows.VARCHAR + 1;
+            calls.add(createSortedCall(Kind.ARG_MIN, column, orderColumn));
+            calls.add(createSortedCall(Kind.ARG_MAX, column, orderColumn));
+        }
+        calls.add(createSortedCall(Kind.ARRAY_AGG, RandomRows.BIGINT, RandomRows.VARCHAR));
         calls.add(createCall(Kind.SUM, RandomRows.INT, false, DataType.BIGINT));
         calls.add(createCall(Kind.AVG, RandomRows.INT, false, DataType.DOUBLE));
         calls.add(createCall(Kind.AVG, RandomRows.BIGINT, false, DataType.DOUBLE));
@@ -91,9 +110,53 @@ public final class ReferenceAggregates {
             case COUNT -> (long) terms.size();
             case MIN -> values.stream().min(RandomRows::compareValues).orElse(null);
             case MAX -> values.stream().max(RandomRows::compareValues).orElse(null);
+            case VAR_POP, STDDEV_POP -> computeSpread(call, terms, terms.size());
+            case VAR_SAMP, STDDEV_SAMP -> computeSpread(call, terms, terms.size() - 1L);
+            case ARG_MIN, ARG_MAX ->
+                sortValues(call, rows).stream()
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+            case ARRAY_AGG -> {
+                List<Object> elements = sortValues(call, rows);
+                yield elements.isEmpty() ? null : elements.toString().replace(" ", "");
+            }
             case SUM -> terms.isEmpty() ? null : divideSum(call, terms, 1);
             case AVG -> terms.isEmpty() ? null : divideSum(call, terms, terms.size());
         };
+    }
+
+    private static List<Object> sortValues(AggregateCall call, List<TestRow> rows) {
+        SortKey key = call.order().getFirst();
+        Comparator<TestRow> order = Comparator.comparing(
+                row -> RandomRows.extractKey(row, List.of(key.column())).getFirst(), RandomRows::compareValues);
+        return rows.stream()
+                .filter(row -> row.getValue(key.column()) != null)
+                .sorted((key.descending() ? order.reversed() : order)
+                        .thenComparing(
+                                row -> row.getValue(call.argument()), Comparator.nullsFirst(RandomRows::compareValues)))
+                .map(row -> row.getValue(call.argument()))
+                .toList();
+    }
+
+    /** Sums the squared deviations from the mean, each multiplied by the count so that it is exact. */
+    private static Double computeSpread(AggregateCall call, List<Object> values, long degreesOfFreedom) {
+        if (degreesOfFreedom < 1) {
+            return null;
+        }
+        if (!values.stream().allMatch(value -> Double.isFinite((Double) value))) {
+            return Double.NaN;
+        }
+        List<BigDecimal> numbers =
+                values.stream().map(value -> new BigDecimal((Double) value)).toList();
+        BigDecimal sum = numbers.stream().reduce(BigDecimal.ZERO, BigDecimal::add);
+        long count = numbers.size();
+        BigDecimal squares = numbers.stream()
+                .map(number ->
+                        number.multiply(BigDecimal.valueOf(count)).subtract(sum).pow(2))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+        double variance = divideToDouble(squares, count * count * degreesOfFreedom);
+        return call.kind() == Kind.VAR_POP || call.kind() == Kind.VAR_SAMP ? variance : Math.sqrt(variance);
     }
 
     private static Object divideSum(AggregateCall call, List<Object> values, long divisor) {

@@ -70,6 +70,35 @@ public enum QueryTemplate {
             SELECT cell, SUM(row_count) AS total
             FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))
             GROUP BY window_start, window_end, cell"""),
+    CUMULATE(Shape.CONVEX, 3000, """
+            SELECT cell, window_end, COUNT(*) AS row_count, STDDEV(amount) AS spread, ARG_MAX(id, amount) AS peak_id
+            FROM TABLE(CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.5' SECOND, INTERVAL '3' SECOND))
+            GROUP BY window_start, window_end, cell"""),
+
+    ROLLUP(Shape.CONVEX, 500, """
+            SELECT cell, ARRAY_AGG(id ORDER BY amount DESC) AS ids, MAX(CAST(amount AS REAL)) AS peak
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))
+            GROUP BY window_start, window_end, ROLLUP (cell)"""),
+
+    RANK(Shape.CONVEX, 500, """
+            SELECT id, RANK() OVER (PARTITION BY window_end, cell ORDER BY amount) AS amount_rank,
+              DENSE_RANK() OVER (PARTITION BY window_end ORDER BY cell) AS cell_rank
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.5' SECOND))
+            QUALIFY cell_rank <= 3"""),
+
+    LAG_AND_ROWS(Shape.CONVEX, Long.MAX_VALUE, """
+            SELECT id, LAG(id, 3) OVER w AS earlier_id, SUM(amount) OVER (w ROWS 3 PRECEDING) AS total
+            FROM events WINDOW w AS (PARTITION BY cell ORDER BY ts)"""),
+
+    CLUSTER(Shape.GENERAL, Long.MAX_VALUE, """
+            SELECT cell, cluster_id, window_start, COUNT(*) AS row_count
+            FROM TABLE(CLUSTER(TABLE events PARTITION BY cell, DESCRIPTOR(ts), INTERVAL '0.3' SECOND,
+              DESCRIPTOR(amount), 30, INTERVAL '0.7' SECOND))
+            GROUP BY window_start, window_end, cell, cluster_id"""),
+
+    THROTTLE(Shape.GENERAL, Long.MAX_VALUE, """
+            SELECT id FROM TABLE(THROTTLE(TABLE events PARTITION BY cell, DESCRIPTOR(ts), INTERVAL '0.7' SECOND))"""),
+
     /** Four stateful operators in a chain. */
     PIPELINE(Shape.GENERAL, 3000, """
             WITH counts AS (

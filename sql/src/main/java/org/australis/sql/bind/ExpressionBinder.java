@@ -152,7 +152,11 @@ public final class ExpressionBinder {
         boolean descending = directed.getKind() == SqlKind.DESCENDING;
         SqlNode value = descending ? ((SqlCall) directed).operand(0) : directed;
         boolean nullsFirst = hasNullOrder ? term.getKind() == SqlKind.NULLS_FIRST : !descending;
-        return new Ordering(bindExpression(value), descending, nullsFirst);
+        Expression key = bindExpression(value);
+        return new Ordering(
+                tree.getPosition(value).locateErrors(() -> Types.requireScalar(key, "ORDER BY")),
+                descending,
+                nullsFirst);
     }
 
     Scope.Entry resolveColumn(SqlIdentifier identifier) {
@@ -166,7 +170,7 @@ public final class ExpressionBinder {
     private Expression bindCall(SqlCall call, Position position) {
         String name = getFunctionName(call);
         if (call.getKind() == SqlKind.OVER
-                || call.getKind() == SqlKind.FILTER
+                || call.isA(AggregateCallBinder.CLAUSE_KINDS)
                 || isGroupingCall(call)
                 || AggregateFunctions.isAggregate(name)) {
             if (aggregateBinder == null) {

@@ -3,17 +3,13 @@ package org.australis.sql.bind;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSelectKeyword;
 import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Expression.ColumnReference;
-import org.australis.sql.function.AggregateFunctions;
 import org.australis.sql.logical.Aggregation;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
@@ -49,29 +45,6 @@ final class GroupingBinder {
         inputColumnCount = from.relation().getColumnCount();
     }
 
-    /** Binds an aggregate call, which may have a FILTER clause, with {@code binder} for its argument. */
-    static Aggregation bindAggregation(SyntaxTree tree, SqlCall node, ExpressionBinder binder) {
-        boolean hasFilter = node.getKind() == SqlKind.FILTER;
-        SqlCall call = hasFilter ? node.operand(0) : node;
-        String name = ExpressionBinder.getFunctionName(call);
-        if (!AggregateFunctions.isAggregate(name)) {
-            throw tree.createError(
-                    call,
-                    name + " is not supported as an aggregate or a window function; use COUNT, SUM, AVG, MIN, MAX or"
-                            + " ROW_NUMBER");
-        }
-        if (call.operandCount() != 1) {
-            throw tree.createError(call, "the argument count of " + name + " must be 1, but is " + call.operandCount());
-        }
-        boolean isStar = call.operand(0) instanceof SqlIdentifier star && star.isStar() && star.names.size() == 1;
-        Expression argument = isStar ? null : binder.bindExpression(call.operand(0));
-        Expression filter = hasFilter ? binder.bindCondition(node.operand(1)) : null;
-        SqlLiteral quantifier = call.getFunctionQuantifier();
-        boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
-        return tree.getPosition(call)
-                .locateErrors(() -> AggregateFunctions.bindAggregation(name, argument, distinct, filter));
-    }
-
     /** Returns the placeholder of an aggregate call. */
     Expression bindAggregate(SqlCall call) {
         if (call.getKind() == SqlKind.OVER) {
@@ -80,7 +53,8 @@ final class GroupingBinder {
         if (ExpressionBinder.isGroupingCall(call)) {
             return bindGroupingCall(call);
         }
-        Aggregation aggregation = bindAggregation(tree, call, new ExpressionBinder(tree, scope));
+        Aggregation aggregation =
+                AggregateCallBinder.bindAggregation(tree, call, new ExpressionBinder(tree, scope), List.of());
         if (select.getGroup() == null) {
             throw tree.createError(
                     call,

@@ -79,7 +79,7 @@ final class WindowCallBinder {
     }
 
     private WindowCall bindAggregate() {
-        Aggregation aggregation = GroupingBinder.bindAggregation(tree, function, binder);
+        Aggregation aggregation = AggregateCallBinder.bindAggregation(tree, function, binder, order);
         if (order.isEmpty() && !window.hasFrame()) {
             return new WindowCall.RangeCall(new Frame(keys, null, 0), aggregation);
         }

@@ -30,7 +30,7 @@ public final class ExpressionFormatter {
         }
         return switch (literal.type().kind()) {
             case VARCHAR, BINARY -> "'" + value.replace("'", "''") + "'";
-            case DOUBLE -> value;
+            case REAL, DOUBLE, ARRAY -> value;
             case INTERVAL -> Durations.formatDuration(Long.parseLong(value));
             default -> Values.formatObject(Values.decodeInteger(literal.type(), Long.parseLong(value)));
         };

@@ -1,57 +1,138 @@
 package org.australis.sql.function;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
+import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.sql.logical.Aggregation;
+import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Literals;
+import org.australis.sql.logical.Relation.Ordering;
 import org.australis.sql.logical.Types;
 import org.australis.sql.syntax.TypeParser;
-import org.jspecify.annotations.Nullable;
 
 /** The aggregate functions and their result types. */
 public final class AggregateFunctions {
+    private static final Map<String, AggregateCall.Kind> ALIASES = Map.of(
+            "STDDEV",
+            AggregateCall.Kind.STDDEV_SAMP,
+            "VARIANCE",
+            AggregateCall.Kind.VAR_SAMP,
+            "MAX_BY",
+            AggregateCall.Kind.ARG_MAX,
+            "MIN_BY",
+            AggregateCall.Kind.ARG_MIN);
+
+    /**
+     * The parts of an aggregate call.
+     *
+     * @param arguments empty for COUNT(*)
+     * @param filter the condition of a FILTER clause, or TRUE
+     */
+    public record Call(
+            String name, List<Expression> arguments, boolean distinct, List<Ordering> order, Expression filter) {}
+
     private AggregateFunctions() {}
 
     public static boolean isAggregate(String name) {
-        return Arrays.stream(AggregateCall.Kind.values())
-                .anyMatch(kind -> kind.name().equals(name));
+        return ALIASES.containsKey(name)
+                || Arrays.stream(AggregateCall.Kind.values())
+                        .anyMatch(kind -> kind.name().equals(name));
     }
 
-    /**
-     * Checks the argument of an aggregate.
-     *
-     * @param argument null for COUNT(*)
-     * @param filter the condition of a FILTER clause, or null
-     */
-    public static Aggregation bindAggregation(
-            String name, @Nullable Expression argument, boolean distinct, @Nullable Expression filter) {
-        AggregateCall.Kind kind = AggregateCall.Kind.valueOf(name);
-        if (argument == null && (kind != AggregateCall.Kind.COUNT || distinct)) {
-            throw AustralisException.invalid(
-                    name + (distinct ? "(DISTINCT *)" : "(*)") + " is not valid; name a column");
+    public static int getArgumentCount(String name) {
+        return getKind(name) == AggregateCall.Kind.ARG_MIN || getKind(name) == AggregateCall.Kind.ARG_MAX ? 2 : 1;
+    }
+
+    /** Checks the argument types of an aggregate. */
+    public static Aggregation bindAggregation(Call call) {
+        AggregateCall.Kind kind = getKind(call.name());
+        if (call.arguments().isEmpty()) {
+            if (kind != AggregateCall.Kind.COUNT || call.distinct()) {
+                throw AustralisException.invalid(
+                        call.name() + (call.distinct() ? "(DISTINCT *)" : "(*)") + " is not valid; name a column");
+            }
+            Expression marker = call.filter().equals(Literals.TRUE) ? null : applyFilter(call, Literals.TRUE);
+            return new Aggregation(kind, marker, false, DataType.BIGINT, List.of());
         }
-        DataType type = argument == null ? DataType.BIGINT : deriveType(kind, argument.type());
-        Expression value = filter == null
+        Expression argument = call.arguments().getFirst();
+        Expression lastArgument = kind == AggregateCall.Kind.COUNT
                 ? argument
-                : FunctionTable.bindCall(
-                        "CASE", List.of(filter, Objects.requireNonNullElse(argument, Literals.TRUE), Literals.NULL));
-        boolean ignoresDuplicates = kind == AggregateCall.Kind.MIN || kind == AggregateCall.Kind.MAX;
-        return new Aggregation(kind, value, distinct && !ignoresDuplicates, type);
+                : Types.requireScalar(call.arguments().getLast(), call.name());
+        DataType type = deriveType(kind, argument.type());
+        return switch (kind) {
+            case COUNT, SUM, AVG ->
+                new Aggregation(kind, applyFilter(call, argument), call.distinct(), type, List.of());
+            case MIN, MAX -> new Aggregation(kind, applyFilter(call, argument), false, type, List.of());
+            case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP ->
+                new Aggregation(
+                        kind,
+                        applyFilter(call, Types.castValue(argument, DataType.DOUBLE)),
+                        call.distinct(),
+                        type,
+                        List.of());
+            case ARG_MIN, ARG_MAX ->
+                new Aggregation(
+                        kind,
+                        applyFilter(call, argument),
+                        false,
+                        type,
+                        List.of(new Ordering(lastArgument, kind == AggregateCall.Kind.ARG_MAX, false)));
+            case ARRAY_AGG -> bindArray(call, argument, type);
+        };
+    }
+
+    /** An array keeps NULL elements, so the filter is the first term of the order, whose NULLs the engine ignores. */
+    private static Aggregation bindArray(Call call, Expression argument, DataType type) {
+        if (call.distinct()
+                && call.order().stream().anyMatch(term -> !term.value().equals(argument))) {
+            throw AustralisException.invalid(
+                    "ARRAY_AGG(DISTINCT x) can be ordered only by x; remove DISTINCT or the other terms");
+        }
+        // Adding zero turns -0.0 into 0.0.
+        Expression element = call.distinct() && argument.type().physicalType() == PhysicalType.DOUBLE
+                ? FunctionTable.bindCall("+", argument, Literals.createNumber(BigDecimal.ZERO))
+                : argument;
+        Ordering filter = new Ordering(applyFilter(call, Literals.TRUE), false, false);
+        return new Aggregation(
+                AggregateCall.Kind.ARRAY_AGG,
+                element,
+                call.distinct(),
+                type,
+                Lists.concatenate(List.of(filter), call.order()));
+    }
+
+    private static Expression applyFilter(Call call, Expression value) {
+        return call.filter().equals(Literals.TRUE)
+                ? value
+                : FunctionTable.bindCall("CASE", call.filter(), value, Literals.NULL);
     }
 
     private static DataType deriveType(AggregateCall.Kind kind, DataType argument) {
-        if (kind == AggregateCall.Kind.COUNT) {
-            return DataType.BIGINT;
-        }
+        return switch (kind) {
+            case COUNT -> DataType.BIGINT;
+            case MIN, MAX, ARG_MIN, ARG_MAX -> argument.withNullable(true);
+            case ARRAY_AGG -> DataType.createArray(argument).withNullable(true);
+            case SUM, AVG -> deriveSumType(kind, argument);
+            case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> {
+                if (!Types.isNumeric(argument)) {
+                    throw AustralisException.invalid(
+                            "the argument of " + kind + " must be a number, but is " + argument + "; add a CAST");
+                }
+                yield DataType.DOUBLE.withNullable(true);
+            }
+        };
+    }
+
+    private static DataType deriveSumType(AggregateCall.Kind kind, DataType argument) {
         DataType type;
-        if (kind == AggregateCall.Kind.MIN
-                || kind == AggregateCall.Kind.MAX
-                || argument.kind() == DataType.Kind.INTERVAL) {
+        if (argument.kind() == DataType.Kind.INTERVAL) {
             type = argument;
         } else if (!Types.isNumeric(argument)) {
             throw AustralisException.invalid(
@@ -64,5 +145,9 @@ public final class AggregateFunctions {
             type = new DataType(DataType.Kind.DECIMAL, TypeParser.MAX_DECIMAL_PRECISION, argument.scale(), true);
         }
         return type.withNullable(true);
+    }
+
+    private static AggregateCall.Kind getKind(String name) {
+        return Objects.requireNonNullElseGet(ALIASES.get(name), () -> AggregateCall.Kind.valueOf(name));
     }
 }

@@ -12,6 +12,7 @@ import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Types;
 
 /** The scalar functions and operators by upper-case name. Each family of functions registers its own. */
 public final class FunctionTable {
@@ -32,6 +33,8 @@ public final class FunctionTable {
             "RAND_INTEGER",
             "RANDOM",
             "UUID");
+    private static final Set<String> FUNCTIONS_OF_ARRAYS =
+            Set.of("CASE", "COALESCE", "IF", "IFNULL", "IS NULL", "IS NOT NULL");
     private static final FunctionTable INSTANCE = new FunctionTable();
 
     private final Map<String, Definition> definitions = new HashMap<>();
@@ -73,6 +76,9 @@ public final class FunctionTable {
             String range = maximum == UNLIMITED ? " or more" : maximum > minimum ? " to " + maximum : "";
             throw AustralisException.invalid(
                     "the argument count of " + name + " must be " + minimum + range + ", but is " + arguments.size());
+        }
+        if (!FUNCTIONS_OF_ARRAYS.contains(name)) {
+            arguments.forEach(argument -> Types.requireScalar(argument, name));
         }
         return Expressions.checkLimits(definition.translator().apply(new Arguments(name, arguments)));
     }

@@ -112,6 +112,7 @@ final class LogicFunctions {
     /** The engine compares exact numbers of different types exactly, so a cast could only add an overflow. */
     private static Expression convertOperand(Expression operand, DataType commonType) {
         boolean needsCast = Types.isUntyped(operand)
+                || commonType.kind() == DataType.Kind.REAL
                 || (commonType.kind() == DataType.Kind.DOUBLE && operand instanceof Expression.Literal);
         return needsCast ? Types.castValue(operand, commonType) : operand;
     }

@@ -12,10 +12,19 @@ import org.jspecify.annotations.Nullable;
  * An aggregate function of an expression.
  *
  * @param argument null for COUNT(*)
+ * @param order as in {@link AggregateCall}
  */
-public record Aggregation(AggregateCall.Kind kind, @Nullable Expression argument, boolean distinct, DataType type) {
+public record Aggregation(
+        AggregateCall.Kind kind,
+        @Nullable Expression argument,
+        boolean distinct,
+        DataType type,
+        List<Relation.Ordering> order) {
     public Aggregation mapArgument(UnaryOperator<Expression> mapper) {
-        return argument == null ? this : new Aggregation(kind, mapper.apply(argument), distinct, type);
+        return argument == null
+                ? this
+                : new Aggregation(
+                        kind, mapper.apply(argument), distinct, type, Lists.map(order, term -> term.mapValue(mapper)));
     }
 
     public static List<Expression> listArguments(List<Aggregation> aggregations) {
@@ -24,6 +33,7 @@ public record Aggregation(AggregateCall.Kind kind, @Nullable Expression argument
             if (aggregation.argument != null) {
                 arguments.add(aggregation.argument);
             }
+            aggregation.order.forEach(term -> arguments.add(term.value()));
         }
         return arguments;
     }

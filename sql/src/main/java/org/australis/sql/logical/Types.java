@@ -2,9 +2,11 @@ package org.australis.sql.logical;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.DataType.Kind;
+import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.syntax.TypeParser;
@@ -25,7 +27,7 @@ public final class Types {
     }
 
     public static boolean isNumeric(DataType type) {
-        return isExact(type) || type.kind() == Kind.DOUBLE;
+        return isExact(type) || type.physicalType() == PhysicalType.DOUBLE;
     }
 
     /** Returns how many digits an exact type has before the decimal point. */
@@ -47,12 +49,14 @@ public final class Types {
 
     public static DataType findCommonType(DataType first, DataType second) {
         DataType common;
-        if (first.kind() == second.kind() && first.kind() != Kind.DECIMAL) {
+        if (first.kind() == second.kind()
+                && first.kind() != Kind.DECIMAL
+                && Objects.equals(first.elementType(), second.elementType())) {
             common = first.precision() >= second.precision() ? first : second;
         } else if (!isNumeric(first) || !isNumeric(second)) {
             throw AustralisException.invalid("types " + first + " and " + second + " do not match; add a CAST");
         } else if (!isExact(first) || !isExact(second)) {
-            common = DataType.DOUBLE;
+            common = first.kind() == Kind.DOUBLE || second.kind() == Kind.DOUBLE ? DataType.DOUBLE : DataType.REAL;
         } else if (isInteger(first) && isInteger(second)) {
             common = DataType.BIGINT;
         } else {
@@ -75,6 +79,15 @@ public final class Types {
         }
         return common.withNullable(
                 values.stream().anyMatch(value -> value.type().nullable()));
+    }
+
+    /** Refuses an array as an operand of {@code operation}, and otherwise returns the value. */
+    public static Expression requireScalar(Expression value, String operation) {
+        if (value.type().kind() == Kind.ARRAY) {
+            throw AustralisException.invalid(operation + " cannot be applied to " + value.type()
+                    + "; use another aggregate of the same rows, or CAST(... AS VARCHAR) for the JSON text");
+        }
+        return value;
     }
 
     public static boolean isUntyped(Expression value) {

@@ -85,7 +85,8 @@ final class InputColumns {
                     index,
                     index < 0 ? DataType.BIGINT : input.getType(index),
                     aggregation.distinct(),
-                    new Field(OperatorPlanner.abbreviateName(name), aggregation.type()));
+                    new Field(OperatorPlanner.abbreviateName(name), aggregation.type()),
+                    createSortKeys(aggregation.order()));
         });
     }
 }

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
+import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.engine.plan.Expression;
@@ -104,7 +104,7 @@ public final class OperatorPlanner {
      */
     static List<Expression> listKeyConjuncts(List<Expression> conjuncts, List<Expression> keys) {
         List<Expression> safeKeys = Lists.filter(
-                keys, key -> key instanceof ColumnReference && key.type().kind() != DataType.Kind.DOUBLE);
+                keys, key -> key instanceof ColumnReference && key.type().physicalType() != PhysicalType.DOUBLE);
         Set<Integer> indexes = Expressions.collectColumns(safeKeys).keySet();
         return Lists.filter(conjuncts, conjunct -> Expressions.referencesOnly(conjunct, indexes::contains));
     }

@@ -10,12 +10,12 @@ public final class TypeParser {
 
     private TypeParser() {}
 
-    /** Parses a column's type. Narrow types, such as SMALLINT, REAL and VARCHAR(n), are widened. */
+    /** Parses a column's type. Narrow types, such as SMALLINT, FLOAT and VARCHAR(n), are widened. */
     public static DataType parseColumnType(TokenCursor cursor) {
         if (cursor.acceptTokens("TINYINT") || cursor.acceptTokens("SMALLINT")) {
             return DataType.INT.withNullable(true);
         }
-        if (cursor.acceptTokens("REAL") || cursor.acceptTokens("FLOAT")) {
+        if (cursor.acceptTokens("FLOAT")) {
             return DataType.DOUBLE.withNullable(true);
         }
         DataType type = cursor.acceptTokens("CHAR") ? DataType.VARCHAR.withNullable(true) : parseExactType(cursor);
@@ -33,6 +33,7 @@ public final class TypeParser {
             case "BOOLEAN" -> DataType.BOOLEAN;
             case "INT", "INTEGER" -> DataType.INT;
             case "BIGINT" -> DataType.BIGINT;
+            case "REAL" -> DataType.REAL;
             case "DOUBLE" -> {
                 cursor.acceptTokens("PRECISION");
                 yield DataType.DOUBLE;
@@ -43,7 +44,7 @@ public final class TypeParser {
             default ->
                 throw name.position()
                         .createError("type " + Values.quoteText(name.text()) + " is not supported here; use"
-                                + " BOOLEAN, INT, BIGINT, DECIMAL(p, s), DOUBLE, VARCHAR or TIMESTAMP(p)");
+                                + " BOOLEAN, INT, BIGINT, DECIMAL(p, s), REAL, DOUBLE, VARCHAR or TIMESTAMP(p)");
         };
         return type.withNullable(true);
     }

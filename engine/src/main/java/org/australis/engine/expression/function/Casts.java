@@ -38,6 +38,13 @@ public final class Casts {
         return BigDecimal.valueOf(unscaled, (int) scale).doubleValue();
     }
 
+    public static double roundToReal(double value) throws EvaluationException {
+        if (Float.isInfinite((float) value) && Double.isFinite(value)) {
+            throw new EvaluationException(value + " is out of range for REAL");
+        }
+        return (float) value;
+    }
+
     public static long truncateToLong(double value) throws EvaluationException {
         if (!(value >= -0x1p63 && value < 0x1p63)) {
             throw new EvaluationException(value + " is out of range for a 64-bit integer");
@@ -60,6 +67,10 @@ public final class Casts {
         return (Double) parseValue(text, DataType.DOUBLE);
     }
 
+    public static double parseReal(Text text) throws EvaluationException {
+        return (Float) parseValue(text, DataType.REAL);
+    }
+
     /** Returns the physical value of a type that is stored as an integer. */
     public static long parseExact(Text text, DataType type) throws EvaluationException {
         return switch (parseValue(text, type)) {
@@ -72,6 +83,10 @@ public final class Casts {
 
     public static Text formatBoolean(boolean value) {
         return Text.encode(Values.formatObject(value));
+    }
+
+    public static Text formatReal(double value) {
+        return Text.encode(Values.formatObject((float) value));
     }
 
     public static Text formatDouble(double value) {

@@ -1,0 +1,159 @@
+package org.australis.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.Pipeline;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.PlanNode;
+import org.australis.sql.bind.BoundQuery;
+import org.australis.sql.bind.NameResolver;
+import org.australis.sql.catalog.MemoryCatalog;
+import org.australis.sql.physical.OperatorPlanner;
+import org.australis.sql.statement.StatementParser;
+import org.australis.sql.syntax.SqlText;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Checks that ten times the rows in the same span of event time cost about ten times the CPU time and state. The batch
+ * size is fixed, so work per boundary that follows the size of the state would also be quadratic here. The property
+ * {@code scaling.rows} sets the larger row count, and prints the figures.
+ */
+class WindowScalingTest {
+    private static final String ROW_COUNT_PROPERTY = "scaling.rows";
+    private static final int LARGE_ROW_COUNT = Integer.getInteger(ROW_COUNT_PROPERTY, 50_000);
+    private static final int BATCH_ROW_COUNT = 500;
+    private static final int RUN_COUNT = 3;
+
+    /** Linear growth is 10 and quadratic growth is 100. Sorting and cache misses account for the margin. */
+    private static final int MAX_TIME_RATIO = 50;
+
+    /** Array capacities are powers of two. */
+    private static final int MAX_STATE_RATIO = 20;
+
+    private static final MemoryCatalog CATALOG = MemoryCatalog.fromStatements(
+            StatementParser.parseScript("CREATE TABLE t (ts TIMESTAMP(9), k INT, x DOUBLE)"));
+
+    private record Cost(long cpuNanos, long peakStateBytes) {}
+
+    /** $k is a partitioned table argument, $w a window, $s an interval of 10 s, and $n a tenth of the row count. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiterString = "==>", quoteCharacter = '~', textBlock = """
+            SESSION ==> SELECT * FROM TABLE(SESSION($k, $s))
+            CLUSTER, dense ==> SELECT * FROM TABLE(CLUSTER($k, $s, DESCRIPTOR(x), 350, 3 * $s))
+            CLUSTER, 64 ms ==> SELECT * FROM TABLE(CLUSTER($k, INTERVAL '64' MILLISECOND, DESCRIPTOR(x), 3.5, $s))
+            THROTTLE ==> SELECT * FROM TABLE(THROTTLE($k, $s))
+            CUMULATE ==> SELECT SUM(x) FROM TABLE(CUMULATE(TABLE t, DESCRIPTOR(ts), $s, 5 * $s)) GROUP BY window_end, k
+            RANGE ==> SELECT AVG(x) OVER (PARTITION BY k ORDER BY ts RANGE $s PRECEDING) FROM t
+            ROWS ==> SELECT AVG(x) OVER (PARTITION BY k ORDER BY ts ROWS $n PRECEDING) FROM t
+            LAG ==> SELECT LAG(x) OVER (PARTITION BY k ORDER BY ts) FROM t
+            RANK ==> SELECT RANK() OVER (PARTITION BY window_end, k ORDER BY x) FROM $w
+            RANK <= 3, tied ==> SELECT x FROM $w QUALIFY RANK() OVER (PARTITION BY window_end, k ORDER BY x > 100) <= 3
+            ROLLUP ==> SELECT SUM(x) FROM $w GROUP BY window_end, ROLLUP (k)
+            STDDEV ==> SELECT STDDEV(x) FROM $w GROUP BY window_end, k
+            ARG_MAX ==> SELECT ARG_MAX(ts, x) FROM $w GROUP BY window_end, k
+            ARRAY_AGG ==> SELECT ARRAY_AGG(k ORDER BY x) FROM $w GROUP BY window_end, k
+            """)
+    void costGrowsLinearly(String name, String select) {
+        StringBuilder figures = new StringBuilder("| " + name);
+        for (boolean hasOneKey : List.of(true, false)) {
+            Cost large = measureCost(select, LARGE_ROW_COUNT, hasOneKey);
+            Cost small = measureCost(select, LARGE_ROW_COUNT / 10, hasOneKey);
+            // The first measurement also paid for the warm-up of the JIT compiler.
+            long largeNanos = Math.min(
+                    large.cpuNanos(),
+                    measureCost(select, LARGE_ROW_COUNT, hasOneKey).cpuNanos());
+            assertThat(largeNanos)
+                    .as("CPU time; hasOneKey = %s", hasOneKey)
+                    .isLessThan(MAX_TIME_RATIO * small.cpuNanos());
+            assertThat(large.peakStateBytes())
+                    .as("state; hasOneKey = %s", hasOneKey)
+                    .isLessThan(MAX_STATE_RATIO * small.peakStateBytes());
+            figures.append(String.format(
+                    Locale.ROOT,
+                    " | %.1f / %.1f | %,d / %,d",
+                    100.0 * LARGE_ROW_COUNT / small.cpuNanos(),
+                    1000.0 * LARGE_ROW_COUNT / largeNanos,
+                    Math.ceilDiv(small.peakStateBytes(), 1024),
+                    Math.ceilDiv(large.peakStateBytes(), 1024)));
+        }
+        if (System.getProperty(ROW_COUNT_PROPERTY) != null) {
+            System.out.println(figures + " |");
+        }
+    }
+
+    /** Keys leave the state of THROTTLE and CLUSTER when they expire, and rows leave that of ROWS and LAG. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM TABLE(THROTTLE(TABLE t PARTITION BY x, DESCRIPTOR(ts), INTERVAL '1' MILLISECOND))",
+                "SELECT * FROM TABLE(CLUSTER(TABLE t PARTITION BY x, DESCRIPTOR(ts), $s, DESCRIPTOR(x), 1, INTERVAL '1' MILLISECOND))",
+                "SELECT * FROM TABLE(CLUSTER($k, $s, DESCRIPTOR(x), 1000, INTERVAL '10' MILLISECOND))",
+                "SELECT LAG(x) OVER w, COUNT(DISTINCT x) OVER (w ROWS 9 PRECEDING) FROM t WINDOW w AS (ORDER BY ts)"
+            })
+    void expiredStateIsReleased(String select) {
+        assertThat(measureCost(select, 50_000, true).peakStateBytes()).isLessThan(5000);
+    }
+
+    /** Returns the lowest CPU time of several runs. */
+    private static Cost measureCost(String template, int rowCount, boolean hasOneKey) {
+        String select = template.replace("$k", "TABLE t PARTITION BY k, DESCRIPTOR(ts)")
+                .replace("$w", "TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), $s))")
+                .replace("$s", "INTERVAL '10' SECOND")
+                .replace("$n", String.valueOf(rowCount / 10));
+        SqlText text = SqlText.of(select);
+        BoundQuery query = new NameResolver(CATALOG).bindQuery(text);
+        PlanNode root = OperatorPlanner.planQuery(query.relation(), query.schema(), text.start())
+                .root();
+        PipelineFactory factory =
+                PipelineCompiler.compile(root, new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE));
+        List<Batch> batches = generateBatches(rowCount, hasOneKey ? 1 : rowCount / 100);
+        long bestNanos = Long.MAX_VALUE;
+        long peakStateBytes = 0;
+        for (int run = 0; run < RUN_COUNT; run++) {
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            Pipeline pipeline = factory.create();
+            long outputRowCount = 0;
+            for (Batch batch : batches) {
+                pipeline.accept(0, batch);
+                outputRowCount +=
+                        pipeline.advance(batch.times()[BATCH_ROW_COUNT - 1] + 1).rowCount();
+                peakStateBytes = Math.max(peakStateBytes, pipeline.estimateStateBytes());
+            }
+            outputRowCount += pipeline.advance(Timestamps.END).rowCount();
+            bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
+            assertThat(outputRowCount).isPositive();
+        }
+        return new Cost(bestNanos, peakStateBytes);
+    }
+
+    /** Generates rows that are evenly spaced over 100 s, with uniformly random keys and values. */
+    private static List<Batch> generateBatches(int rowCount, int keyCount) {
+        SplittableRandom random = new SplittableRandom(rowCount);
+        List<Batch> batches = new ArrayList<>();
+        for (long firstRow = 0; firstRow < rowCount; firstRow += BATCH_ROW_COUNT) {
+            long[] times = LongStream.range(firstRow, firstRow + BATCH_ROW_COUNT)
+                    .map(row -> row * (100 * Timestamps.SECOND / rowCount))
+                    .toArray();
+            batches.add(new Batch(BATCH_ROW_COUNT, times, new Column[] {
+                new Column.Longs(times, null),
+                new Column.Ints(random.ints(BATCH_ROW_COUNT, 0, keyCount).toArray(), null),
+                new Column.Doubles(random.doubles(BATCH_ROW_COUNT, 0, 1000).toArray(), null)
+            }));
+        }
+        return batches;
+    }
+}
