@@ -91,7 +91,7 @@ final class OutageCommand implements Callable<Integer> {
                 AustralisClient client =
                         AustralisClient.connect(cluster.getDirectory(), LocalClusterOptions.formatRegionName(0));
                 ExecutorService sources = Executors.newFixedThreadPool(OutageInput.SOURCE_COUNT)) {
-            client.executeSql(DetectionInput.NARROW_TABLE_SQL);
+            client.executeSql(DetectionInput.formatTableSql(false));
             for (int index = 0; index < OutageInput.SOURCE_COUNT; index++) {
                 client.executeSql(SkyWatchWorkload.formatStreamSql(index)
                         .replaceAll(".* INTO " + SkyWatchWorkload.NOTICES_TABLE + ".*", "")

@@ -59,8 +59,10 @@ public final class PeersCommand implements Callable<Integer> {
             description = "Multiplies the tuples per second of event time. Default: 1.")
     double rateFactor = 1;
 
-    @Option(
-            names = "--jobs",
+    @Option(names = "--narrow", description = "Give A to E only the 5 columns that they read, instead of all 9.")
+boolean isNarrow;
+
+@Option(names = "--jobs",
             paramLabel = "COUNT",
             description = "Workloads that run at the same time, with up to 6 GiB each. Default: one per 4 cores.")
     int jobCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_JOB);
@@ -91,11 +93,11 @@ public final class PeersCommand implements Callable<Integer> {
             throw AustralisException.invalid("--repeats, --jobs, --rate-factor and --duration must be positive");
         }
         List<Workload> workloads =
-                workloadNames.stream().distinct().map(Workload::create).toList();
+                workloadNames.stream().distinct().map(name -> Workload.create(name, isNarrow)).toList();
         long[] seeds =
                 LongStream.range(options.seed, options.seed + repeatCount).toArray();
         Trial.Settings settings = new Trial.Settings(
-                (long) (warmUpSeconds * 1000), (long) (durationSeconds * 1000), rateFactor, jvmOptions);
+                (long) (warmUpSeconds * 1000), (long) (durationSeconds * 1000), rateFactor, isNarrow, jvmOptions);
         System.err.println("Running " + workloads.size() + " workloads with the seeds " + Arrays.toString(seeds)
                 + ". Each takes some minutes.");
         System.out.println(WorkloadReport.formatHeader());

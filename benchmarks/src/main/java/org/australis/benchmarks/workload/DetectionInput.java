@@ -1,5 +1,6 @@
 package org.australis.benchmarks.workload;
 
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,12 +22,13 @@ public final class DetectionInput {
     public static final int STREAM_COUNT = 3000;
     public static final int CELL_COUNT = 49_152;
 
-    /** The columns that the queries A to E read. */
-    public static final String NARROW_TABLE_SQL = """
-    CREATE TABLE detections (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, site INT NOT NULL,
-                             sky_cell INT NOT NULL, snr DOUBLE NOT NULL)
+    /** The table of the queries A to E begins with the columns that they read. */
+private static final String TABLE_SQL = """
+    CREATE TABLE detections (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, site INT NOT NULL, sky_cell INT NOT NULL, $doubles)
       WITH (stream_column = 'stream_id', site_column = 'site');
     """;
+
+private static final List<String> DOUBLE_COLUMNS = List.of("snr", "ra", "decl", "dm", "width_ms");
 
     public static final int STREAM = 1;
     public static final int SITE = 2;
@@ -39,10 +41,13 @@ public final class DetectionInput {
         return new SkyWatchTraffic(seed, rate, SkyWatchTraffic.FULL_SITE_COUNT, RecordedInput.START_TIME);
     }
 
-    /** Records the narrow table, with one batch for each region and tick. */
-    static RecordedInput recordNarrowTable(long seed, int rate) {
+    /** Returns the statement that creates the table of the queries A to E. A narrow one lacks the unread columns. */
+public static String formatTableSql(boolean isNarrow) { return TABLE_SQL.replace("$doubles", streamDoubleColumns(isNarrow).map(name -> name + " DOUBLE NOT NULL").collect(Collectors.joining(", "))); }
+
+/** Records the table of the queries A to E, with one batch for each region and tick. */
+    static RecordedInput recordTable(long seed, int rate, boolean isNarrow) {
         SkyWatchTraffic traffic = createTraffic(seed, rate);
-        return recordRegions((regionIndex, tick) -> generateNarrowRows(traffic, regionIndex, tick));
+        return recordRegions((regionIndex, tick) -> arrangeColumns(generateRegion(traffic, regionIndex, tick), isNarrow));
     }
 
     static RecordedInput recordSkyWatchTables(long seed, int rate) {
@@ -62,7 +67,7 @@ public final class DetectionInput {
                 .limit(partCount)
                 .toList();
         for (long tick = 0; tick < RecordedInput.TICK_COUNT; tick++) {
-            Batch batch = narrowRows(traffic.generateAllDetections(tick, tick + 1));
+            Batch batch = arrangeColumns(traffic.generateAllDetections(tick, tick + 1), false);
             int[] cells = batch.getInts(CELL);
             Arrays.setAll(cells, row -> random.nextDouble() < hotShare ? 0 : cells[row]);
             for (int part = 0; part < partCount; part++) {
@@ -78,16 +83,17 @@ public final class DetectionInput {
         return parts;
     }
 
-    static Batch generateNarrowRows(SkyWatchTraffic traffic, int regionIndex, long tick) {
-        return narrowRows(generateRegion(traffic, regionIndex, tick));
+    static Batch generateRows(SkyWatchTraffic traffic, int regionIndex, long tick) {
+        return arrangeColumns(generateRegion(traffic, regionIndex, tick), false);
     }
 
-    private static Batch narrowRows(Batch batch) {
+    private static Stream<String> streamDoubleColumns(boolean isNarrow) { return DOUBLE_COLUMNS.stream().limit(isNarrow ? 1 : DOUBLE_COLUMNS.size()); }
+
+private static Batch arrangeColumns(Batch batch, boolean isNarrow) {
         if (batch.isEmpty()) {
             return batch;
         }
-        Column[] columns = Arrays.copyOf(batch.columns(), SNR + 1);
-        columns[SNR] = batch.getColumn(TrafficSchemas.DETECTIONS.indexOf("snr"));
+        Column[] columns = Stream.concat(Stream.of(batch.columns()).limit(SNR), streamDoubleColumns(isNarrow).map(name -> batch.getColumn(TrafficSchemas.DETECTIONS.indexOf(name)))).toArray(Column[]::new);
         return new Batch(batch.rowCount(), batch.times(), columns);
     }
 

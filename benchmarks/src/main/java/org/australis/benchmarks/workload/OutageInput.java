@@ -24,7 +24,7 @@ public final class OutageInput {
     }
 
     public Batch generateRows(int source, int tick) {
-        return DetectionInput.generateNarrowRows(traffic, source, tick);
+        return DetectionInput.generateRows(traffic, source, tick);
     }
 
     /** Passes each tick of one source to {@code consumer} when it is due. The clock starts at the first call. */

@@ -40,17 +40,18 @@ public record Workload(String name, List<Statement> statements, List<Variant> va
     /** Flink has no interval anti-join: it would keep all rows and retract results. */
     private static final Pattern SKY_WATCH_QUERIES = Pattern.compile("^(?!rfi_veto|transient_alert)");
 
-    public static Workload create(String name) {
+    public static Workload create(String name) { return create(name, false); }
+
+/** If {@code isNarrow}, the input of A to E has only the columns that they read. */
+public static Workload create(String name, boolean isNarrow) {
         if (!NAMES.contains(name)) {
             throw AustralisException.invalid("workload '" + name + "' is not one of " + NAMES);
         }
         Variant.Shape[] shapes = Variant.Shape.values();
         return switch (name) {
-            case "A", "B", "C", "D" -> combineVariants(name, List.of(Variant.create(Variant.Shape.valueOf(name), 0)));
+            case "A", "B", "C", "D" -> combineVariants(name, isNarrow, List.of(Variant.create(Variant.Shape.valueOf(name), 0)));
             case "E" ->
-                combineVariants(
-                        name,
-                        IntStream.range(0, VARIANT_COUNT)
+                combineVariants(name, isNarrow, IntStream.range(0, VARIANT_COUNT)
                                 .mapToObj(index -> Variant.create(shapes[index % shapes.length], index / shapes.length))
                                 .toList());
             case "skywatch" ->
@@ -69,7 +70,8 @@ public record Workload(String name, List<Statement> statements, List<Variant> va
     /** Records the input at {@code rateFactor} times the standard event rate. */
     public RecordedInput recordInput(long seed, double rateFactor) {
         if (!variants.isEmpty()) {
-            return DetectionInput.recordNarrowTable(seed, (int) (DetectionInput.RATE * rateFactor));
+            boolean isNarrow = listInputTables().getFirst().schema().size() == DetectionInput.SNR + 1;
+return DetectionInput.recordTable(seed, (int) (DetectionInput.RATE * rateFactor), isNarrow);
         }
         MemoryCatalog catalog = MemoryCatalog.fromStatements(statements);
         return catalog.findTable(SkyWatchWorkload.DETECTIONS_TABLE) == null
@@ -103,10 +105,10 @@ public record Workload(String name, List<Statement> statements, List<Variant> va
                 .toList();
     }
 
-    private static Workload combineVariants(String name, List<Variant> variants) {
+    private static Workload combineVariants(String name, boolean isNarrow, List<Variant> variants) {
         Stream<String> scripts = IntStream.range(0, variants.size())
                 .mapToObj(index -> variants.get(index).formatScript("variant_" + index));
-        return new Workload(name, parseScripts(DetectionInput.NARROW_TABLE_SQL, scripts), variants);
+        return new Workload(name, parseScripts(DetectionInput.formatTableSql(isNarrow), scripts), variants);
     }
 
     private static List<Statement> parseScripts(String tableSql, Stream<String> scripts) {

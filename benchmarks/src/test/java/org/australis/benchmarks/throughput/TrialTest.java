@@ -8,7 +8,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TrialTest {
-    private static final Trial.Settings SMALLEST = new Trial.Settings(0, 0, 0.02, List.of());
+    private static final Trial.Settings SMALLEST = new Trial.Settings(0, 0, 0.02, false, List.of());
 
     @ParameterizedTest
     @CsvSource({"FLINK, A", "JET, q8", "LOOP, E"})
