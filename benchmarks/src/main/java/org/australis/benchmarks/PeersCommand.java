@@ -60,9 +60,10 @@ public final class PeersCommand implements Callable<Integer> {
     double rateFactor = 1;
 
     @Option(names = "--narrow", description = "Give A to E only the 5 columns that they read, instead of all 9.")
-boolean isNarrow;
+    boolean isNarrow;
 
-@Option(names = "--jobs",
+    @Option(
+            names = "--jobs",
             paramLabel = "COUNT",
             description = "Workloads that run at the same time, with up to 6 GiB each. Default: one per 4 cores.")
     int jobCount = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_JOB);
@@ -92,8 +93,10 @@ boolean isNarrow;
         if (repeatCount < 1 || jobCount < 1 || !(rateFactor > 0) || !(durationSeconds > 0)) {
             throw AustralisException.invalid("--repeats, --jobs, --rate-factor and --duration must be positive");
         }
-        List<Workload> workloads =
-                workloadNames.stream().distinct().map(name -> Workload.create(name, isNarrow)).toList();
+        List<Workload> workloads = workloadNames.stream()
+                .distinct()
+                .map(name -> Workload.create(name, isNarrow))
+                .toList();
         long[] seeds =
                 LongStream.range(options.seed, options.seed + repeatCount).toArray();
         Trial.Settings settings = new Trial.Settings(

@@ -21,7 +21,8 @@ public record Trial(Engine engine, String workloadName, long seed, Settings sett
      *
      * @param rateFactor multiplies the tuples per second of event time
      */
-    public record Settings(long warmUpMillis, long durationMillis, double rateFactor, boolean narrow, List<String> jvmOptions) {}
+    public record Settings(
+            long warmUpMillis, long durationMillis, double rateFactor, boolean narrow, List<String> jvmOptions) {}
 
     /** The figures of a trial, and by query name the digests of the seconds whose input was complete. */
     record Result(

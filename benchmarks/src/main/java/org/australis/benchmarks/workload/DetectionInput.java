@@ -1,11 +1,11 @@
 package org.australis.benchmarks.workload;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
@@ -23,12 +23,12 @@ public final class DetectionInput {
     public static final int CELL_COUNT = 49_152;
 
     /** The table of the queries A to E begins with the columns that they read. */
-private static final String TABLE_SQL = """
+    private static final String TABLE_SQL = """
     CREATE TABLE detections (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, site INT NOT NULL, sky_cell INT NOT NULL, $doubles)
       WITH (stream_column = 'stream_id', site_column = 'site');
     """;
 
-private static final List<String> DOUBLE_COLUMNS = List.of("snr", "ra", "decl", "dm", "width_ms");
+    private static final List<String> DOUBLE_COLUMNS = List.of("snr", "ra", "decl", "dm", "width_ms");
 
     public static final int STREAM = 1;
     public static final int SITE = 2;
@@ -42,12 +42,19 @@ private static final List<String> DOUBLE_COLUMNS = List.of("snr", "ra", "decl", 
     }
 
     /** Returns the statement that creates the table of the queries A to E. A narrow one lacks the unread columns. */
-public static String formatTableSql(boolean isNarrow) { return TABLE_SQL.replace("$doubles", streamDoubleColumns(isNarrow).map(name -> name + " DOUBLE NOT NULL").collect(Collectors.joining(", "))); }
+    public static String formatTableSql(boolean isNarrow) {
+        return TABLE_SQL.replace(
+                "$doubles",
+                streamDoubleColumns(isNarrow)
+                        .map(name -> name + " DOUBLE NOT NULL")
+                        .collect(Collectors.joining(", ")));
+    }
 
-/** Records the table of the queries A to E, with one batch for each region and tick. */
+    /** Records the table of the queries A to E, with one batch for each region and tick. */
     static RecordedInput recordTable(long seed, int rate, boolean isNarrow) {
         SkyWatchTraffic traffic = createTraffic(seed, rate);
-        return recordRegions((regionIndex, tick) -> arrangeColumns(generateRegion(traffic, regionIndex, tick), isNarrow));
+        return recordRegions(
+                (regionIndex, tick) -> arrangeColumns(generateRegion(traffic, regionIndex, tick), isNarrow));
     }
 
     static RecordedInput recordSkyWatchTables(long seed, int rate) {
@@ -87,13 +94,19 @@ public static String formatTableSql(boolean isNarrow) { return TABLE_SQL.replace
         return arrangeColumns(generateRegion(traffic, regionIndex, tick), false);
     }
 
-    private static Stream<String> streamDoubleColumns(boolean isNarrow) { return DOUBLE_COLUMNS.stream().limit(isNarrow ? 1 : DOUBLE_COLUMNS.size()); }
+    private static Stream<String> streamDoubleColumns(boolean isNarrow) {
+        return DOUBLE_COLUMNS.stream().limit(isNarrow ? 1 : DOUBLE_COLUMNS.size());
+    }
 
-private static Batch arrangeColumns(Batch batch, boolean isNarrow) {
+    private static Batch arrangeColumns(Batch batch, boolean isNarrow) {
         if (batch.isEmpty()) {
             return batch;
         }
-        Column[] columns = Stream.concat(Stream.of(batch.columns()).limit(SNR), streamDoubleColumns(isNarrow).map(name -> batch.getColumn(TrafficSchemas.DETECTIONS.indexOf(name)))).toArray(Column[]::new);
+        Column[] columns = Stream.concat(
+                        Stream.of(batch.columns()).limit(SNR),
+                        streamDoubleColumns(isNarrow)
+                                .map(name -> batch.getColumn(TrafficSchemas.DETECTIONS.indexOf(name))))
+                .toArray(Column[]::new);
         return new Batch(batch.rowCount(), batch.times(), columns);
     }
 

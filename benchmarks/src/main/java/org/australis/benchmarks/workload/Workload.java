@@ -40,18 +40,24 @@ public record Workload(String name, List<Statement> statements, List<Variant> va
     /** Flink has no interval anti-join: it would keep all rows and retract results. */
     private static final Pattern SKY_WATCH_QUERIES = Pattern.compile("^(?!rfi_veto|transient_alert)");
 
-    public static Workload create(String name) { return create(name, false); }
+    public static Workload create(String name) {
+        return create(name, false);
+    }
 
-/** If {@code isNarrow}, the input of A to E has only the columns that they read. */
-public static Workload create(String name, boolean isNarrow) {
+    /** If {@code isNarrow}, the input of A to E has only the columns that they read. */
+    public static Workload create(String name, boolean isNarrow) {
         if (!NAMES.contains(name)) {
             throw AustralisException.invalid("workload '" + name + "' is not one of " + NAMES);
         }
         Variant.Shape[] shapes = Variant.Shape.values();
         return switch (name) {
-            case "A", "B", "C", "D" -> combineVariants(name, isNarrow, List.of(Variant.create(Variant.Shape.valueOf(name), 0)));
+            case "A", "B", "C", "D" ->
+                combineVariants(name, isNarrow, List.of(Variant.create(Variant.Shape.valueOf(name), 0)));
             case "E" ->
-                combineVariants(name, isNarrow, IntStream.range(0, VARIANT_COUNT)
+                combineVariants(
+                        name,
+                        isNarrow,
+                        IntStream.range(0, VARIANT_COUNT)
                                 .mapToObj(index -> Variant.create(shapes[index % shapes.length], index / shapes.length))
                                 .toList());
             case "skywatch" ->
@@ -71,7 +77,7 @@ public static Workload create(String name, boolean isNarrow) {
     public RecordedInput recordInput(long seed, double rateFactor) {
         if (!variants.isEmpty()) {
             boolean isNarrow = listInputTables().getFirst().schema().size() == DetectionInput.SNR + 1;
-return DetectionInput.recordTable(seed, (int) (DetectionInput.RATE * rateFactor), isNarrow);
+            return DetectionInput.recordTable(seed, (int) (DetectionInput.RATE * rateFactor), isNarrow);
         }
         MemoryCatalog catalog = MemoryCatalog.fromStatements(statements);
         return catalog.findTable(SkyWatchWorkload.DETECTIONS_TABLE) == null

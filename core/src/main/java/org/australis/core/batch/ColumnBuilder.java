@@ -22,6 +22,20 @@ public final class ColumnBuilder {
         reserve(initialCapacity);
     }
 
+    /** Creates an empty builder that writes to the value array of a fixed-width column, up to {@code capacity} rows. */
+    public static ColumnBuilder overwriteColumn(Column target, int capacity) {
+        ColumnBuilder builder = new ColumnBuilder(target.physicalType(), 0);
+        switch (target) {
+            case Column.Ints column -> builder.ints = column.values();
+            case Column.Longs column -> builder.longs = column.values();
+            case Column.Doubles column -> builder.doubles = column.values();
+            case Column.Bytes column ->
+                throw new IllegalArgumentException(column.physicalType() + " has no fixed width");
+        }
+        builder.capacity = capacity;
+        return builder;
+    }
+
     public int size() {
         return size;
     }

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
@@ -94,10 +95,10 @@ public final class WireReader {
     }
 
     public byte[] readRaw(int length) {
-        require(length);
-        byte[] bytes = new byte[length];
-        buffer.get(bytes);
-        return bytes;
+        int start = require(length).position();
+        buffer.position(start + length);
+        // Unlike a new array, a copy is not zeroed first.
+        return Arrays.copyOfRange(buffer.array(), buffer.arrayOffset() + start, buffer.arrayOffset() + start + length);
     }
 
     public String readString() {

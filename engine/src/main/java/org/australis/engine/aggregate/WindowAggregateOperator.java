@@ -123,7 +123,9 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
     private void completePane(long start, AggregationTable pane, Consumer<Batch> output) {
         newestPane = null;
         if (node.phase() == Phase.PARTIAL) {
-            BatchChunks.emitChunks(pane.buildStates(start, start + paneWidth + node.delay()), output);
+
+            // This is the output of the scan, which would concatenate any chunks again.
+            output.accept(pane.buildStates(start, start + paneWidth + node.delay()));
         } else if (node.slide() != node.size()) {
             sealedPanes.addPane(start, pane);
         } else if (start >= minWindowStart) {

@@ -52,41 +52,53 @@ public final class AdaptiveFilter {
 
     /** Writes the rows in {@code [from, to)} that satisfy the predicate to {@code rows}, and returns their count. */
     public int selectRows(Batch batch, int from, int to, int[] rows) {
-        return applySteps(Kernel.Loop.RANGE, batch, batch, from, to, new RowPairs(rows, NO_ROWS));
+        RowPairs selection = new RowPairs(rows, NO_ROWS);
+        Threshold threshold = steps[0].conjunct.threshold();
+        int candidateCount = threshold == null ? -1 : ThresholdCache.findCandidates(threshold, batch, from, to, rows);
+        int count = candidateCount < 0
+                ? applyStep(steps[0], Kernel.Loop.RANGE, batch, batch, from, to, selection)
+                : applyStep(steps[0], Kernel.Loop.SELECTION, batch, batch, 0, candidateCount, selection);
+        if (threshold != null && candidateCount < 0 && count <= (to - from) / ThresholdCache.MIN_SELECTIVITY) {
+            ThresholdCache.storeRows(threshold, batch, from, to, rows, count);
+        }
+        steps[0].inputCount += to - from;
+        count = applySteps(1, Kernel.Loop.SELECTION, batch, batch, count, selection);
+        countInputRows(to - from);
+        return count;
     }
 
     /** Keeps those of the first {@code count} pairs that satisfy the condition, in order, and returns their count. */
     public int selectPairs(Batch left, Batch right, RowPairs pairs, int count) {
-        return applySteps(Kernel.Loop.PAIRS, left, right, 0, count, pairs);
+        int passCount = applySteps(0, Kernel.Loop.PAIRS, left, right, count, pairs);
+        countInputRows(count);
+        return passCount;
     }
 
-    private int applySteps(Kernel.Loop firstLoop, Batch left, Batch right, int from, int to, RowPairs rows) {
-        Kernel.Loop loop = firstLoop;
-        int start = from;
-        int count = to - from;
-        for (int index = 0; index < steps.length && count > 0; index++) {
-            Step step = steps[index];
-            step.inputCount += count;
-            count = step.conjunct
-                    .term()
-                    .filter(
-                            loop,
-                            step.isBranchFree,
-                            left.columns(),
-                            right.columns(),
-                            start,
-                            start + count,
-                            rows,
-                            failures);
-            step.passCount += count;
-            start = 0;
-            loop = loop == Kernel.Loop.RANGE ? Kernel.Loop.SELECTION : loop;
+    private int applySteps(int firstStep, Kernel.Loop loop, Batch left, Batch right, int inputCount, RowPairs rows) {
+        int count = inputCount;
+        for (int index = firstStep; index < steps.length && count > 0; index++) {
+            steps[index].inputCount += count;
+            count = applyStep(steps[index], loop, left, right, 0, count, rows);
         }
-        rowsUntilAdaptation -= to - from;
+        return count;
+    }
+
+    private int applyStep(Step step, Kernel.Loop loop, Batch left, Batch right, int from, int to, RowPairs rows) {
+        // A threshold that few rows pass is still unpredictable among the candidates of a similar one.
+        boolean isBranchFree = step.isBranchFree
+                || (loop == Kernel.Loop.SELECTION && step.conjunct.threshold() != null && step.equals(steps[0]));
+        int count = step.conjunct
+                .term()
+                .filter(loop, isBranchFree, left.columns(), right.columns(), from, to, rows, failures);
+        step.passCount += count;
+        return count;
+    }
+
+    private void countInputRows(int count) {
+        rowsUntilAdaptation -= count;
         if (rowsUntilAdaptation <= 0) {
             adaptToPassRates();
         }
-        return count;
     }
 
     private void adaptToPassRates() {

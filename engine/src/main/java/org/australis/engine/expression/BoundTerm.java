@@ -6,6 +6,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.PhysicalType;
+import org.australis.engine.state.ScratchArrays;
 import org.jspecify.annotations.Nullable;
 
 /** A shape with the columns and constants of one term. It is thread-safe. */
@@ -52,9 +53,9 @@ final class BoundTerm {
                 .filter(columns, parameters, failures, from, to, rows.leftRows(), rows.rightRows());
     }
 
-    Column project(Column[] input, int rowCount, FailureListener failures) {
+    Column project(Column[] input, int rowCount, ScratchArrays arrays, FailureListener failures) {
         Column[] columns = selectInputs(input, input);
-        ColumnBuilder output = new ColumnBuilder(storage, rowCount);
+        ColumnBuilder output = arrays.acquireBuilder(storage);
         getKernel(Kernel.Loop.PROJECTION, hasNulls(columns), false)
                 .project(columns, parameters, failures, 0, rowCount, output);
         return output.build();

@@ -2,7 +2,9 @@ package org.australis.engine.expression;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.PhysicalType;
 import org.australis.engine.expression.function.Astronomy;
@@ -37,7 +39,12 @@ public final class CompiledCondition {
      *
      * @param cost the number of operations and operands
      */
-    record Conjunct(BoundTerm term, Tier tier, long cost, boolean hasBranchFreeForm) {}
+    record Conjunct(
+            BoundTerm term,
+            Tier tier,
+            long cost,
+            boolean hasBranchFreeForm,
+            @Nullable Threshold threshold) {}
 
     private final List<Conjunct> conjuncts;
 
@@ -76,11 +83,32 @@ public final class CompiledCondition {
             control.arguments().forEach(argument -> addConjuncts(argument, conjuncts));
             return;
         }
+        if (term instanceof Term.Control control
+                && control.kind() == Term.Control.Kind.OR
+                && classifyTerm(term) == Tier.REORDERABLE) {
+            // After the OR they would reject nothing, and so would never move ahead of it.
+            addCommonThresholds(control.arguments(), conjuncts);
+        }
         conjuncts.add(term);
         Term band = deriveDeclinationBand(term);
         if (band != null) {
             conjuncts.add(band);
         }
+    }
+
+    /** Adds the thresholds that every alternative implies: {@code x > 7} for {@code (x > 9 AND a) OR (x > 7 AND b)}. */
+    private static void addCommonThresholds(List<Term> alternatives, List<Term> conjuncts) {
+        List<Map<Threshold, Term>> thresholds =
+                alternatives.stream().map(Threshold::collectConjuncts).toList();
+        Map<Threshold, Term> candidates = new LinkedHashMap<>();
+        thresholds.forEach(candidates::putAll);
+        for (Map<Threshold, Term> alternative : thresholds) {
+            candidates
+                    .keySet()
+                    .removeIf(candidate -> alternative.keySet().stream()
+                            .noneMatch(own -> own.column() == candidate.column() && own.implies(candidate)));
+        }
+        conjuncts.addAll(candidates.values());
     }
 
     /** Returns a cheap necessary condition for {@code ANGULAR_SEPARATION(...) < radius}, or null for any other term. */
@@ -104,7 +132,8 @@ public final class CompiledCondition {
                 new BoundTerm(term, PhysicalType.INT, loop),
                 classifyTerm(term),
                 term.streamTerms().count(),
-                KernelGenerator.findBranchFreeMethod(term) != null);
+                KernelGenerator.findBranchFreeMethod(term) != null,
+                Threshold.matchTerm(term));
     }
 
     private static Tier classifyTerm(Term term) {

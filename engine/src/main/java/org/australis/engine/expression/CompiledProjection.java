@@ -4,6 +4,7 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.state.ScratchArrays;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one expression for every row of a batch. It is thread-safe. */
@@ -32,6 +33,15 @@ public final class CompiledProjection {
     }
 
     public Column evaluate(Column[] input, int rowCount, FailureListener failures) {
-        return boundTerm == null ? input[((Term.Input) term).index()] : boundTerm.project(input, rowCount, failures);
+        try (ScratchArrays arrays = new ScratchArrays(rowCount, true)) {
+            return evaluate(input, rowCount, arrays, failures);
+        }
+    }
+
+    /** Computes the column in an array from {@code arrays}. */
+    public Column evaluate(Column[] input, int rowCount, ScratchArrays arrays, FailureListener failures) {
+        return boundTerm == null
+                ? input[((Term.Input) term).index()]
+                : boundTerm.project(input, rowCount, arrays, failures);
     }
 }

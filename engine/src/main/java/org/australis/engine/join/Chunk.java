@@ -19,6 +19,8 @@ final class Chunk {
     private static final int BUCKET_SHIFT = 20;
 
     private static final int OBJECT_OVERHEAD_BYTES = 64;
+    private static final int MIN_PRESORTED_ROW_COUNT = 16;
+    private static final int MAX_INSERTION_DISTANCE = 16;
 
     final Batch rows;
     final long[] times;
@@ -56,7 +58,7 @@ final class Chunk {
             moveNullsToBucket(batch.getColumn(timeColumn), buckets, bucketCount);
         }
         bucketOffsets = new int[bucketCount + 1];
-        int[] order = sortByBucket(buckets, bucketOffsets);
+        int[] order = sortByBucket(presortByTime(batch, timeColumn), buckets, bucketOffsets);
         matchableCount = bucketOffsets[bucketCount];
         if (timeColumn >= 0) {
             sortBucketsByTime(order, buckets, batch.getLongs(timeColumn));
@@ -133,8 +135,35 @@ final class Chunk {
         }
     }
 
-    /** A stable counting sort. It leaves the start of each bucket in {@code offsets}. */
-    private static int[] sortByBucket(int[] buckets, int[] offsets) {
+    /** Returns the rows nearly in time order: sorted into about one range of times per row. */
+    private static int[] presortByTime(Batch batch, int timeColumn) {
+        int[] rows = new int[batch.rowCount()];
+        for (int row = 0; row < rows.length; row++) {
+            rows[row] = row;
+        }
+        if (timeColumn < 0 || rows.length < MIN_PRESORTED_ROW_COUNT) {
+            return rows;
+        }
+        long[] times = batch.getLongs(timeColumn);
+        long minimum = times[0];
+        long maximum = times[0];
+        for (int row : rows) {
+            minimum = Math.min(minimum, times[row]);
+            maximum = Math.max(maximum, times[row]);
+        }
+        if (minimum == maximum) {
+            return rows;
+        }
+        int shift = Math.max(0, Long.numberOfLeadingZeros(rows.length) - Long.numberOfLeadingZeros(maximum - minimum));
+        int[] ranges = new int[rows.length];
+        for (int row = 0; row < rows.length; row++) {
+            ranges[row] = (int) ((times[row] - minimum) >>> shift);
+        }
+        return sortByBucket(rows, ranges, new int[(int) ((maximum - minimum) >>> shift) + 1]);
+    }
+
+    /** A stable counting sort of {@code rows} by {@code buckets[row]}. It leaves the start of each bucket in {@code offsets}. */
+    private static int[] sortByBucket(int[] rows, int[] buckets, int[] offsets) {
         for (int bucket : buckets) {
             offsets[bucket]++;
         }
@@ -143,19 +172,25 @@ final class Chunk {
             total += offsets[bucket];
             offsets[bucket] = total;
         }
-        int[] order = new int[buckets.length];
-        for (int row = buckets.length - 1; row >= 0; row--) {
-            order[--offsets[buckets[row]]] = row;
+        int[] order = new int[rows.length];
+        for (int index = rows.length - 1; index >= 0; index--) {
+            order[--offsets[buckets[rows[index]]]] = rows[index];
         }
         return order;
     }
 
-    /** Merged chunks are usually in time order already, so only a bucket with an inversion is sorted. */
+    /** Completes the order by insertion. A bucket in which a row moves far is sorted as a whole. */
     private void sortBucketsByTime(int[] order, int[] buckets, long[] inputTimes) {
         int index = 1;
         while (index < matchableCount) {
-            int bucket = buckets[order[index]];
-            if (bucket == buckets[order[index - 1]] && inputTimes[order[index]] < inputTimes[order[index - 1]]) {
+            int row = order[index];
+            int bucket = buckets[row];
+            int target = index;
+            for (; target > bucketOffsets[bucket] && inputTimes[order[target - 1]] > inputTimes[row]; target--) {
+                order[target] = order[target - 1];
+            }
+            order[target] = row;
+            if (index - target > MAX_INSERTION_DISTANCE) {
                 LongArrays.quickSortIndirect(order, inputTimes, bucketOffsets[bucket], bucketOffsets[bucket + 1]);
                 index = bucketOffsets[bucket + 1];
             }

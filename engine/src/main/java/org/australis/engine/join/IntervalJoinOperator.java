@@ -1,5 +1,6 @@
 package org.australis.engine.join;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,12 +30,14 @@ public final class IntervalJoinOperator implements Operator {
     private final ChunkMatcher matcher;
     private final JoinSide left;
     private final JoinSide right;
+    private final List<JoinSide> sides;
     private long previousBoundary = Timestamps.BEGINNING;
 
     /**
      * What the operators of one node share.
      *
      * @param leftRetention how long after a left row's time the result time of a partner can be
+     * @param isSelfJoin whether both sides hold the same rows under the same index, so that they share one state
      * @param rightRetention how long after a right row's time a left row can still probe for it
      */
     private record Program(
@@ -42,6 +45,7 @@ public final class IntervalJoinOperator implements Operator {
             Schema schema,
             JoinCondition condition,
             long leftRetention,
+            boolean isSelfJoin,
             long rightRetention) {}
 
     private IntervalJoinOperator(Program program) {
@@ -49,7 +53,10 @@ public final class IntervalJoinOperator implements Operator {
         node = program.node();
         matcher = new ChunkMatcher(program.condition(), errors);
         left = new JoinSide(node.leftKeys(), node.leftTime().index());
-        right = new JoinSide(node.rightKeys(), node.rightTime().index());
+        right = program.isSelfJoin()
+                ? left
+                : new JoinSide(node.rightKeys(), node.rightTime().index());
+        sides = program.isSelfJoin() ? List.of(left) : List.of(left, right);
     }
 
     /** Compiles the node's condition once for all the operators that the result creates. */
@@ -65,13 +72,19 @@ public final class IntervalJoinOperator implements Operator {
                 node.schema(),
                 new JoinCondition(predicate, node.lower(), node.upper()),
                 leftRetention,
+                node.type() == JoinType.INNER
+                        && node.left().equals(node.right())
+                        && node.leftKeys().equals(node.rightKeys())
+                        && node.leftTime().equals(node.rightTime()),
                 Timestamps.subtract(probeDelay, node.lower()));
         return () -> new IntervalJoinOperator(program);
     }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        (port == 0 ? left : right).addPendingRows(batch);
+        if (port < sides.size()) {
+            sides.get(port).addPendingRows(batch);
+        }
     }
 
     @Override
@@ -79,7 +92,7 @@ public final class IntervalJoinOperator implements Operator {
         int oldLeftCount = left.getChunkCount();
         int oldRightCount = right.getChunkCount();
         Chunk newLeft = left.indexPendingRows();
-        Chunk newRight = right.indexPendingRows();
+        Chunk newRight = program.isSelfJoin() ? newLeft : right.indexPendingRows();
         if (node.type() == JoinType.INNER || node.type() == JoinType.LEFT) {
             for (int index = 0; newLeft != null && index < right.getChunkCount(); index++) {
                 matcher.emitPairs(newLeft, right.getChunk(index), output);
@@ -93,8 +106,12 @@ public final class IntervalJoinOperator implements Operator {
         for (int index = 0; emitsUnmatchedRows(node.type()) && index < left.getChunkCount(); index++) {
             emitUnmatchedRows(left.getChunk(index), boundary, output);
         }
-        left.compact(boundary, program.leftRetention());
-        right.compact(boundary, program.rightRetention());
+        if (program.isSelfJoin()) {
+            left.compact(boundary, Math.max(program.leftRetention(), program.rightRetention()));
+        } else {
+            left.compact(boundary, program.leftRetention());
+            right.compact(boundary, program.rightRetention());
+        }
         previousBoundary = boundary;
     }
 
@@ -162,21 +179,19 @@ public final class IntervalJoinOperator implements Operator {
     public void writeState(WireWriter writer) {
         writer.writeLong(previousBoundary);
         writer.writeVarLong(errors.getCount());
-        left.writeState(writer);
-        right.writeState(writer);
+        sides.forEach(side -> side.writeState(writer));
     }
 
     @Override
     public void readState(WireReader reader) {
         previousBoundary = reader.readLong();
         errors.setCount(reader.readVarLong());
-        left.readState(reader);
-        right.readState(reader);
+        sides.forEach(side -> side.readState(reader));
     }
 
     @Override
     public long estimateStateBytes() {
-        return left.estimateBytes() + right.estimateBytes();
+        return left.estimateBytes() + (program.isSelfJoin() ? 0 : right.estimateBytes());
     }
 
     @Override

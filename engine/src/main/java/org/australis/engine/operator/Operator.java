@@ -11,7 +11,7 @@ import org.australis.core.wire.WireWriter;
  * during {@code accept} only if its result time is that of an accepted row.
  */
 public interface Operator {
-    /** Accepts a non-empty batch. Large output is emitted in several batches. */
+    /** Accepts a non-empty batch. Output that can far exceed the input and the state is emitted in several batches. */
     void accept(int port, Batch batch, Consumer<Batch> output);
 
     /** Advances to a boundary, which may be {@code Timestamps.END}. The cost must not grow with an idle gap. */

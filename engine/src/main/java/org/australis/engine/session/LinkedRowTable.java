@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
@@ -29,14 +28,23 @@ abstract sealed class LinkedRowTable permits SessionTable, ClusterTable {
 
     /** Rows to emit, and the bounds of each row's window. */
     record ClosedRows(IntArrayList rows, LongArrayList starts, LongArrayList ends) {
-        ClosedRows() {
-            this(new IntArrayList(), new LongArrayList(), new LongArrayList());
+        ClosedRows(int capacity) {
+            this(new IntArrayList(capacity), new LongArrayList(capacity), new LongArrayList(capacity));
         }
 
         void addRow(int row, long start, long end) {
             rows.add(row);
             starts.add(start);
             ends.add(end);
+        }
+
+        /** Sets the bounds of the rows that were added to {@code rows} alone. */
+        void assignBounds(long start, long end) {
+            int first = starts.size();
+            starts.size(rows.size());
+            ends.size(rows.size());
+            Arrays.fill(starts.elements(), first, rows.size(), start);
+            Arrays.fill(ends.elements(), first, rows.size(), end);
         }
     }
 
@@ -93,9 +101,11 @@ abstract sealed class LinkedRowTable permits SessionTable, ClusterTable {
         if (closedRowCount == 0) {
             return rows;
         }
-        int[] openRows = IntStream.range(0, rows.rowCount())
-                .filter(row -> !closedRows.get(row))
-                .toArray();
+        int[] openRows = new int[rows.rowCount() - closedRowCount];
+        for (int index = 0, row = 0; index < openRows.length; index++) {
+            openRows[index] = closedRows.nextClearBit(row);
+            row = openRows[index] + 1;
+        }
         return rows.gather(openRows, openRows.length);
     }
 

@@ -24,6 +24,7 @@ final class SessionTable extends LinkedRowTable {
     private int[] lastRowLinks = {};
 
     private int cursor;
+    private int lastClosedRowCount;
 
     SessionTable(PlanNode.SessionAssign node) {
         super(node.input().schema(), node.time(), node.keys());
@@ -47,20 +48,24 @@ final class SessionTable extends LinkedRowTable {
 
     @Override
     Batch closeWindows(long endLimit, long minStart) {
-        ClosedRows closed = new ClosedRows();
-        for (; cursor < previousRows.size() && getSessionEnd(cursor) < endLimit; cursor++) {
-            if (rowsWithSuccessor.get(cursor)) {
-                continue;
-            }
-            long start = Timestamps.END;
+        ClosedRows closed = new ClosedRows(lastClosedRowCount + lastClosedRowCount / 4);
+        for (;
+                (cursor = rowsWithSuccessor.nextClearBit(cursor)) < previousRows.size()
+                        && getSessionEnd(cursor) < endLimit;
+                cursor++) {
+            int firstRow = cursor;
             for (int row = cursor; row >= 0; row = previousRows.getInt(row)) {
-                start = getTime(row);
+                firstRow = row;
                 closeRow(row);
+                closed.rows().add(row);
             }
-            for (int row = cursor; row >= 0 && start >= minStart; row = previousRows.getInt(row)) {
-                closed.addRow(row, start, getSessionEnd(cursor));
+            if (getTime(firstRow) >= minStart) {
+                closed.assignBounds(getTime(firstRow), getSessionEnd(cursor));
+            } else {
+                closed.rows().size(closed.starts().size());
             }
         }
+        lastClosedRowCount = closed.rows().size();
         return buildOutput(closed, List.of());
     }
 

@@ -20,10 +20,14 @@ final class KeyCodec {
     private boolean hasNulls;
 
     /** Creates a codec for the words that start at {@code offset} within each key. */
-    KeyCodec(PhysicalType type, int offset) {
+    KeyCodec(PhysicalType type, int offset, int capacity) {
         this.type = type;
         this.offset = offset;
-        this.dictionary = type == PhysicalType.BYTES ? new BytesDictionary() : null;
+        this.dictionary = type == PhysicalType.BYTES ? new BytesDictionary(capacity) : null;
+    }
+
+    boolean hasNulls() {
+        return hasNulls;
     }
 
     /** A long needs a second word, because every bit pattern is a value. The last word marks NULL. */
@@ -50,9 +54,7 @@ final class KeyCodec {
                 words[position] = Double.doubleToLongBits(values[rows[index]] + 0.0);
             }
         } else if (column instanceof Column.Bytes bytes) {
-            for (int index = from, position = offset; index < to; index++, position += width) {
-                words[position] = Objects.requireNonNull(dictionary).findOrInsert(bytes, rows[index]);
-            }
+            Objects.requireNonNull(dictionary).assignIds(bytes, rows, from, to, words, offset, width);
         }
         boolean[] nulls = column.nulls();
         for (int index = from, position = offset; nulls != null && index < to; index++, position += width) {
@@ -71,6 +73,13 @@ final class KeyCodec {
                 values[key] = (int) words[key * width + offset];
             }
             return new Column.Ints(values, null);
+        }
+        if (type == PhysicalType.LONG && !hasNulls) {
+            long[] values = new long[keyCount];
+            for (int key = 0; key < keyCount; key++) {
+                values[key] = words[key * width + offset];
+            }
+            return new Column.Longs(values, null);
         }
         ColumnBuilder builder = new ColumnBuilder(type, keyCount);
         int nullOffset = offset + getWordCount() - 1;

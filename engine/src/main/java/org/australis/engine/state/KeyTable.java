@@ -24,12 +24,13 @@ public final class KeyTable {
 
     public KeyTable(List<PhysicalType> types, int expectedKeyCount) {
         codecs = new KeyCodec[types.size()];
+        int capacity = Integer.highestOneBit(Math.max(MIN_CAPACITY, expectedKeyCount) * 2 - 1);
         int wordCount = 0;
         for (int index = 0; index < codecs.length; index++) {
-            codecs[index] = new KeyCodec(types.get(index), wordCount);
+            codecs[index] = new KeyCodec(types.get(index), wordCount, capacity);
             wordCount += codecs[index].getWordCount();
         }
-        keys = new KeyWords(wordCount, Integer.highestOneBit(Math.max(MIN_CAPACITY, expectedKeyCount) * 2 - 1));
+        keys = new KeyWords(wordCount, capacity);
         hashedIndex = new HashedKeyIndex(keys);
         directIndex = new DirectKeyIndex(keys);
     }

@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.schema.PhysicalType;
 
 /**
  * Supplies the arrays of one intermediate batch. If no consumer retains the batch, they come from a stack that all
@@ -56,6 +58,17 @@ public final class ScratchArrays implements AutoCloseable {
             return ints.gatherInto(acquireArray(pools.ints()), rows, rowCount);
         }
         return column.gather(rows, rowCount);
+    }
+
+    /** Returns an empty builder with room for {@code rowCount} rows. */
+    public ColumnBuilder acquireBuilder(PhysicalType type) {
+        return switch (type) {
+            case INT -> ColumnBuilder.overwriteColumn(new Column.Ints(acquireInts(), null), rowCount);
+            case LONG -> ColumnBuilder.overwriteColumn(new Column.Longs(acquireLongs(), null), rowCount);
+            case DOUBLE ->
+                ColumnBuilder.overwriteColumn(new Column.Doubles(acquireArray(pools.doubles()), null), rowCount);
+            case BYTES -> new ColumnBuilder(type, rowCount);
+        };
     }
 
     /** Returns an array of at least {@code rowCount} elements with arbitrary values. */

@@ -65,8 +65,9 @@ public final class CalcOperator implements StatelessOperator {
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
         int rowCount = batch.rowCount();
+
         if (filter == null) {
-            output.accept(projectRows(rowCount, batch.times(), batch.columns()));
+            emitAllRows(batch, output);
             return;
         }
         try (ScratchArrays scratch = new ScratchArrays(BLOCK_ROW_COUNT, false)) {
@@ -80,13 +81,17 @@ public final class CalcOperator implements StatelessOperator {
         }
     }
 
+    private void emitAllRows(Batch batch, Consumer<Batch> output) {
+        try (ScratchArrays scratch = new ScratchArrays(batch.rowCount(), program.isOutputRetained())) {
+            output.accept(projectRows(batch.rowCount(), batch.times(), batch.columns(), scratch));
+        }
+    }
+
     private void emitSelectedRows(Batch batch, int[] selectedRows, int count, Consumer<Batch> output) {
         if (count == batch.rowCount()) {
-            output.accept(projectRows(count, batch.times(), batch.columns()));
+            emitAllRows(batch, output);
         } else if (program.isPassThrough() && output instanceof SelectionReader reader) {
-            reader.acceptSelection(
-                    projectRows(batch.rowCount(), batch.times(), batch.columns()),
-                    new RowSelection(selectedRows, count));
+            emitAllRows(batch, columns -> reader.acceptSelection(columns, new RowSelection(selectedRows, count)));
         } else {
             try (ScratchArrays scratch = new ScratchArrays(count, program.isOutputRetained())) {
                 output.accept(projectSelectedRows(batch, selectedRows, count, scratch));
@@ -102,13 +107,13 @@ public final class CalcOperator implements StatelessOperator {
             boolean isTimes = index == timeColumn && columns[index].nulls() == null;
             columns[index] = isTimes ? times : scratch.gatherColumn(columns[index], selectedRows);
         }
-        return projectRows(count, times.values(), columns);
+        return projectRows(count, times.values(), columns, scratch);
     }
 
-    private Batch projectRows(int rowCount, long[] times, Column[] input) {
+    private Batch projectRows(int rowCount, long[] times, Column[] input, ScratchArrays scratch) {
         Column[] columns = new Column[program.projections().size()];
         for (int index = 0; index < columns.length; index++) {
-            columns[index] = program.projections().get(index).evaluate(input, rowCount, errors);
+            columns[index] = program.projections().get(index).evaluate(input, rowCount, scratch, errors);
         }
         return new Batch(rowCount, times, columns);
     }
