@@ -7,7 +7,6 @@ import static org.australis.simulation.Scenarios.getNode;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.subscriber.QueryEvent;
@@ -19,6 +18,8 @@ import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegionLifecycleTest {
     private static final QuerySpec QUERY = QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r1,r3'");
@@ -99,34 +100,42 @@ class RegionLifecycleTest {
                 .isEqualTo(laterReader.getStableRows());
     }
 
-    /** The split comes just late enough for the statement to succeed, so r1 has its fence but not the new catalog. */
-    @Test
-    void replicaThatKeepsItsInputButMissesANewRegionStopsAtTheFence() {
-        for (long delayNanos = 0; delayNanos < SECOND; delayNanos += 30 * MILLISECOND) {
-            ScriptedCluster script = new ScriptedCluster(4, new Topology(5, 2, 1));
-            script.createStream(ScriptedCluster.READINGS, 1);
-            RecordReader reader =
-                    script.createQuery("stream_ids", "regions = 'r1,r4'", "SELECT stream_id FROM readings");
-            script.commitSegment(1, 0, 10);
-            String remoteMember =
-                    script.cluster.listMembers(ScriptedCluster.READINGS, "r1").getLast();
-            AdminClient admin = new AdminClient(script.startSource(ScriptedCluster.READINGS, 4));
-            script.world.schedule(delayNanos, () -> script.world.getNetwork().isolate("r1", remoteMember));
-            CompletableFuture<?> creation = admin.executeSql("CREATE STREAM '4' INTO readings WITH (region = 'r4')");
-            script.world.runFor(10 * SECOND);
-            if (creation.state() == Future.State.SUCCESS) {
-                script.commitSegment(1, 10, 20, new ScriptedCluster.Reading(16, 0));
-                script.world.runFor(10 * SECOND);
-                assertThat(reader.getStableRows()).isEmpty();
-                assertThat(reader.getTentativeRows()).hasSize(1);
-                script.world.getNetwork().heal();
-                script.commitSegment(4, 0, 20, new ScriptedCluster.Reading(15, 0));
-                script.waitUntilStable(reader, 20);
-                assertThat(reader.formatStableValues()).containsExactly("[4]", "[1]");
-                return;
-            }
-        }
-        throw new AssertionError("CREATE STREAM did not succeed with any delay of the split");
+    /** The split comes when the first node learns of the stream, so the far region r1 has only its fence. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void replicaThatKeepsItsInputButMissesANewRegionStopsAtTheFence(long seed) {
+        ScriptedCluster script = new ScriptedCluster(seed, new Topology(5, 2, 1));
+        script.createStream(ScriptedCluster.READINGS, 1);
+        RecordReader reader = script.createQuery("stream_ids", "regions = 'r1,r4'", "SELECT stream_id FROM readings");
+        script.commitSegment(1, 0, 10);
+        List.of("r2", "r3", "r4", "r5")
+                .forEach(region -> script.world.getNetwork().setRoundTrip("r1", region, 200 * MILLISECOND));
+        AdminClient admin = new AdminClient(script.startSource(ScriptedCluster.READINGS, 4));
+        CompletableFuture<?> creation = admin.executeSql("CREATE STREAM '4' INTO readings WITH (region = 'r4')");
+        script.world.runUntil(
+                () -> script.cluster
+                                .getCatalog()
+                                .get(TableEntry.KIND, ScriptedCluster.READINGS)
+                                .streams()
+                                .size()
+                        == 2,
+                10 * SECOND);
+        script.world
+                .getNetwork()
+                .isolate(
+                        "r1",
+                        script.cluster
+                                .listMembers(ScriptedCluster.READINGS, "r1")
+                                .getLast());
+        script.commitSegment(1, 10, 20, new ScriptedCluster.Reading(16, 0));
+        script.world.runFor(5 * SECOND);
+        assertThat(reader.getStableRows()).isEmpty();
+        assertThat(reader.getTentativeRows()).hasSize(1);
+        script.world.getNetwork().heal();
+        script.cluster.await(creation);
+        script.commitSegment(4, 0, 20, new ScriptedCluster.Reading(15, 0));
+        script.waitUntilStable(reader, 20);
+        assertThat(reader.formatStableValues()).containsExactly("[4]", "[1]");
     }
 
     private static void scheduleSeconds(ScriptedCluster script, int stream, long fromSecond, long toSecond) {
