@@ -69,7 +69,7 @@ final class ClusterTable extends LinkedRowTable {
 
     @Override
     Batch closeWindows(long endLimit, long minStart) {
-        ClosedRows closed = new ClosedRows(0);
+        ClosedRows closed = new ClosedRows();
         int rowCount = getRows().rowCount();
         for (; gapCursor < rowCount && getTime(gapCursor) + node.gap() < endLimit; gapCursor++) {
             closeCluster(findRoot(gapCursor), endLimit, minStart, closed);

@@ -28,8 +28,8 @@ abstract sealed class LinkedRowTable permits SessionTable, ClusterTable {
 
     /** Rows to emit, and the bounds of each row's window. */
     record ClosedRows(IntArrayList rows, LongArrayList starts, LongArrayList ends) {
-        ClosedRows(int capacity) {
-            this(new IntArrayList(capacity), new LongArrayList(capacity), new LongArrayList(capacity));
+        ClosedRows() {
+            this(new IntArrayList(), new LongArrayList(), new LongArrayList());
         }
 
         void addRow(int row, long start, long end) {
@@ -40,11 +40,10 @@ abstract sealed class LinkedRowTable permits SessionTable, ClusterTable {
 
         /** Sets the bounds of the rows that were added to {@code rows} alone. */
         void assignBounds(long start, long end) {
-            int first = starts.size();
-            starts.size(rows.size());
-            ends.size(rows.size());
-            Arrays.fill(starts.elements(), first, rows.size(), start);
-            Arrays.fill(ends.elements(), first, rows.size(), end);
+            while (starts.size() < rows.size()) {
+                starts.add(start);
+                ends.add(end);
+            }
         }
     }
 

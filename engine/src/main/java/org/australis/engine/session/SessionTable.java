@@ -24,7 +24,6 @@ final class SessionTable extends LinkedRowTable {
     private int[] lastRowLinks = {};
 
     private int cursor;
-    private int lastClosedRowCount;
 
     SessionTable(PlanNode.SessionAssign node) {
         super(node.input().schema(), node.time(), node.keys());
@@ -48,7 +47,7 @@ final class SessionTable extends LinkedRowTable {
 
     @Override
     Batch closeWindows(long endLimit, long minStart) {
-        ClosedRows closed = new ClosedRows(lastClosedRowCount + lastClosedRowCount / 4);
+        ClosedRows closed = new ClosedRows();
         for (;
                 (cursor = rowsWithSuccessor.nextClearBit(cursor)) < previousRows.size()
                         && getSessionEnd(cursor) < endLimit;
@@ -65,7 +64,6 @@ final class SessionTable extends LinkedRowTable {
                 closed.rows().size(closed.starts().size());
             }
         }
-        lastClosedRowCount = closed.rows().size();
         return buildOutput(closed, List.of());
     }
 
