@@ -12,8 +12,8 @@ Each test was chosen before the first run. 18 of 21 bugs were caught, and three 
 | `acknowledge-before-remote-fsync`, `commit-before-primary-fsync` | `allNodesLosePowerAtOnce` keeps all three disks, so one member that has synced hides another that has not. | One member has a slow disk. At the acknowledgement, it loses power and the other two lose their disks. |
 | `scan-ignores-fence` | `regionJoinsWhileOneConsumerReplicaIsCutOff` cuts the replica off from its input too, so it cannot pass the fence anyway. | The replica keeps its input, and the split falls between the fence and the catalog's update. |
 
-The first rewrite of the fence test let the bug escape again. It searched for the earliest split after which `CREATE STREAM`
-still returned in time, and that is too late. The test now splits when the first node learns of the stream.
+Two rewrites of the fence test let the bug escape again. Both cut off the first region, which probably held the catalog's
+leader and so learned of the stream first. The test now cuts off a distant region as soon as any node knows the stream.
 
 Other tests were not run against these three, so they may have caught them.
 

@@ -100,18 +100,18 @@ class RegionLifecycleTest {
                 .isEqualTo(laterReader.getStableRows());
     }
 
-    /** The split comes when the first node learns of the stream, so the far region r1 has only its fence. */
+    /** The split comes when the first node learns of the stream, so the far region r3 has only its fence. */
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void replicaThatKeepsItsInputButMissesANewRegionStopsAtTheFence(long seed) {
         ScriptedCluster script = new ScriptedCluster(seed, new Topology(5, 2, 1));
-        script.createStream(ScriptedCluster.READINGS, 1);
-        RecordReader reader = script.createQuery("stream_ids", "regions = 'r1,r4'", "SELECT stream_id FROM readings");
-        script.commitSegment(1, 0, 10);
-        List.of("r2", "r3", "r4", "r5")
-                .forEach(region -> script.world.getNetwork().setRoundTrip("r1", region, 200 * MILLISECOND));
-        AdminClient admin = new AdminClient(script.startSource(ScriptedCluster.READINGS, 4));
-        CompletableFuture<?> creation = admin.executeSql("CREATE STREAM '4' INTO readings WITH (region = 'r4')");
+        script.createStream(ScriptedCluster.READINGS, 3);
+        RecordReader reader = script.createQuery("stream_ids", "regions = 'r3,r1'", "SELECT stream_id FROM readings");
+        script.commitSegment(3, 0, 10);
+        List.of("r1", "r2", "r4", "r5")
+                .forEach(region -> script.world.getNetwork().setRoundTrip("r3", region, 200 * MILLISECOND));
+        AdminClient admin = new AdminClient(script.startSource(ScriptedCluster.READINGS, 1));
+        CompletableFuture<?> creation = admin.executeSql("CREATE STREAM '1' INTO readings WITH (region = 'r1')");
         script.world.runUntil(
                 () -> script.cluster
                                 .getCatalog()
@@ -123,19 +123,20 @@ class RegionLifecycleTest {
         script.world
                 .getNetwork()
                 .isolate(
-                        "r1",
+                        "stream_ids",
+                        "r3",
                         script.cluster
-                                .listMembers(ScriptedCluster.READINGS, "r1")
+                                .listMembers(ScriptedCluster.READINGS, "r3")
                                 .getLast());
-        script.commitSegment(1, 10, 20, new ScriptedCluster.Reading(16, 0));
+        script.commitSegment(3, 10, 20, new ScriptedCluster.Reading(16, 0));
         script.world.runFor(5 * SECOND);
         assertThat(reader.getStableRows()).isEmpty();
         assertThat(reader.getTentativeRows()).hasSize(1);
         script.world.getNetwork().heal();
         script.cluster.await(creation);
-        script.commitSegment(4, 0, 20, new ScriptedCluster.Reading(15, 0));
+        script.commitSegment(1, 0, 20, new ScriptedCluster.Reading(15, 0));
         script.waitUntilStable(reader, 20);
-        assertThat(reader.formatStableValues()).containsExactly("[4]", "[1]");
+        assertThat(reader.formatStableValues()).containsExactly("[1]", "[3]");
     }
 
     private static void scheduleSeconds(ScriptedCluster script, int stream, long fromSecond, long toSecond) {

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
@@ -68,7 +69,7 @@ final class RecordedBytes {
         return queries;
     }
 
-    /** Tries a decoder at the first offsets of each sample, and returns the longest ranges that it has consumed. */
+    /** Tries a decoder at the first offsets of each sample, and returns the shortest and longest ranges consumed. */
     List<byte[]> findValidInputs(Consumer<WireReader> decoder) {
         NavigableMap<Integer, byte[]> inputsByLength = new TreeMap<>();
         for (byte[] sample : samples) {
@@ -80,8 +81,8 @@ final class RecordedBytes {
                 }
             }
         }
-        return inputsByLength.descendingMap().values().stream()
-                .limit(MAX_INPUT_COUNT)
+        return Stream.of(inputsByLength, inputsByLength.descendingMap())
+                .flatMap(inputs -> inputs.values().stream().limit(MAX_INPUT_COUNT / 2))
                 .toList();
     }
 
