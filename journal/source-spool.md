@@ -29,3 +29,22 @@ opens an ended run's spool when it first meets one of that run's streams.
 
 ## Measurement
 
+`ingest` with `-Xmx64m` read 6,680 rows/s of 50 streams from a pipe. Its only node was killed, and restarted after 10
+minutes. Other work shared the machine.
+
+| Minute of the outage | Live heap | Resident memory | Spool |
+|---|---|---|---|
+| 0 | 14 MB | 149 MiB | 11 MiB |
+| 5 | 19 MB | 168 MiB | 98 MiB |
+| 10 | 26 MB | 175 MiB | 185 MiB |
+
+The producer finished on schedule. The backlog of 4.06 million rows was acknowledged within 8 s of the first
+acknowledgement, and a query counted and summed all 4,275,200 rows exactly. The heap grows by 1 kB per unacknowledged
+segment, so sending blocks at 250,000 segments, which is 3.5 hours of `ingest`.
+
+A first run paused the node instead. It was discarded, because the node resumed early for an unknown reason.
+
+## Not done
+
+A restarted source needs a reachable node for the table's definition, so during an outage it reads nothing. A restarted
+`--follow` reads its file from the start, so its live rows wait behind that comparison.

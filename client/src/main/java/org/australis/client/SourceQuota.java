@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceQuota {
     /** What an unacknowledged segment costs besides its rows, so that empty segments cause back-pressure too. */
     private static final long SEGMENT_OVERHEAD_BYTES = 512;
-    /** Bounds the heap that the bookkeeping of spooled segments takes, at about 100 MB. */
+    /** Bounds the heap that the bookkeeping of spooled segments takes, at about 250 MB. */
     private static final int MAX_SEGMENT_COUNT = 250_000;
     /** Bounds the heap that rows take on their way to the spool directory. */
     private static final long MAX_UNSYNCED_BYTES = 16 << 20;
