@@ -83,6 +83,12 @@ final class EventSequencer {
                 : FeedState.TENTATIVE;
     }
 
+    /** Returns when the input of the newest delivered event was sent, or {@link OriginTimeline#NO_ORIGIN}. */
+    long findDeliveredOrigin() {
+        Span newest = deliveredSpans.findLast();
+        return timeline.findOrigin(Timestamps.subtract(newest == null ? stableFrontier : newest.to(), 1));
+    }
+
     /** Returns what the newest tentative event lacked. */
     List<MissingInput> getMissing() {
         return deliveredSpans.isEmpty() ? List.of() : missing;

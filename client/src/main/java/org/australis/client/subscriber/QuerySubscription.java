@@ -188,7 +188,7 @@ public final class QuerySubscription {
             pollReceiver(query, feed);
         } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
             statusTracker.recordStallCause(
-                    List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)));
+                    List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)), now);
         }
         if (!closed && now >= nextDescribeNanos && (receiver == null || !receiver.areAllReplicasResponsive())) {
             describeQuery();
@@ -232,7 +232,7 @@ public final class QuerySubscription {
                     : receiver.findStallCause(
                             timeoutNanos, describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
             if (cause != null) {
-                statusTracker.recordStallCause(cause);
+                statusTracker.recordStallCause(cause, endpoint.monotonicNanos());
             }
         }
     }
@@ -251,6 +251,10 @@ public final class QuerySubscription {
     }
 
     private void deliverStatusChange() {
+        if (sequencer != null && query != null) {
+            statusTracker.recordDeliveredOrigin(
+                    Math.max(sequencer.findDeliveredOrigin(), endpoint.monotonicNanos() - query.maxDelayNanos()));
+        }
         boolean changed = sequencer == null
                 ? statusTracker.updateStatus(FeedState.STABLE, List.of())
                 : statusTracker.updateStatus(sequencer.getState(), sequencer.getMissing());

@@ -1,38 +1,66 @@
 package org.australis.client.subscriber;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 
-/** The state machine behind a subscription's status events. A stall overrides the state of the delivered output. */
+/** The state machine behind a subscription's status events. */
 final class StatusTracker {
+    private enum Phase {
+        /** The delivered output determines the status. */
+        FLOWING,
+        STALLED,
+        /** Some input has returned. Until output of newer input shows which, all of the stall's causes stay listed. */
+        RESUMING
+    }
+
+    private Phase phase = Phase.FLOWING;
     private QueryEvent.Status status = new QueryEvent.Status(FeedState.STABLE, List.of());
     private List<MissingInput> stalledOn = List.of();
+    private long resumptionNanos;
 
     QueryEvent.Status getStatus() {
         return status;
     }
 
     boolean isStalled() {
-        return !stalledOn.isEmpty();
+        return phase == Phase.STALLED;
     }
 
     /** Records why no input arrives, or an empty list if some does. Paused streams alone are no stall. */
-    void recordStallCause(List<MissingInput> cause) {
-        stalledOn = cause.isEmpty()
-                ? cause
-                : cause.stream()
-                        .filter(entry -> entry.cause() != MissingInput.Cause.PAUSED)
-                        .toList();
+    void recordStallCause(List<MissingInput> cause, long nowNanos) {
+        if (MissingInputs.weighAbsentInput(cause) > 0) {
+            phase = Phase.STALLED;
+            stalledOn = cause.stream()
+                    .filter(entry -> entry.cause() != MissingInput.Cause.PAUSED)
+                    .toList();
+        } else if (phase == Phase.STALLED) {
+            phase = Phase.RESUMING;
+            resumptionNanos = nowNanos;
+        }
+    }
+
+    /** Records that the delivered output accounts for the input that was sent by {@code originNanos}. */
+    void recordDeliveredOrigin(long originNanos) {
+        if (phase == Phase.RESUMING && originNanos > resumptionNanos) {
+            phase = Phase.FLOWING;
+        }
     }
 
     /** Derives the status from the delivered output, and returns whether its state or its absent input has changed. */
     boolean updateStatus(FeedState outputState, List<MissingInput> outputMissing) {
         QueryEvent.Status previous = status;
-        status = isStalled()
-                ? new QueryEvent.Status(FeedState.STALLED, stalledOn)
-                : new QueryEvent.Status(outputState, outputMissing);
+        status = switch (phase) {
+            case FLOWING -> new QueryEvent.Status(outputState, outputMissing);
+            case STALLED -> new QueryEvent.Status(FeedState.STALLED, stalledOn);
+            case RESUMING ->
+                new QueryEvent.Status(
+                        outputState == FeedState.STABLE ? FeedState.CORRECTING : outputState,
+                        MissingInputs.merge(Stream.concat(stalledOn.stream(), outputMissing.stream())
+                                .toList()));
+        };
         return status.state() != previous.state()
                 || !MissingInputs.haveSameAbsentInput(status.missing(), previous.missing());
     }

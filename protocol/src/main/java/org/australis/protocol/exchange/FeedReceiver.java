@@ -260,10 +260,11 @@ public final class FeedReceiver {
     }
 
     private void mergeLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
-        updateFeed(segment, () -> acceptSegment(segment, isRevision), originNanos, true);
+
         if (!mergesVersions && upstreams.size() > 1 && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
-            recentVersions.addSegment(segment, sender, endpoint.monotonicNanos());
+            recentVersions.addSegment(segment.loadIntoMemory(), sender, endpoint.monotonicNanos());
         }
+        updateFeed(segment, () -> acceptSegment(segment, isRevision), originNanos, true);
     }
 
     private List<Span> acceptSegment(Segment segment, boolean isRevision) {

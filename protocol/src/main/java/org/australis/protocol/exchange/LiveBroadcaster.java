@@ -87,7 +87,8 @@ public final class LiveBroadcaster {
         }
         liveFrontier = Math.max(liveFrontier, segment.to());
         expireHistory();
-        history.add(new Entry(new FeedMessage.Data(segment, originNanos, isRevision), endpoint.monotonicNanos()));
+        history.add(new Entry(
+                new FeedMessage.Data(segment.loadIntoMemory(), originNanos, isRevision), endpoint.monotonicNanos()));
         historyBytes += segment.estimateBytes();
         subscribers.forEach(this::sendPending);
     }

@@ -107,7 +107,7 @@ public final class Segment {
     }
 
     /** Returns an equal segment that does not depend on a spill file. */
-    Segment loadIntoMemory() {
+    public Segment loadIntoMemory() {
         return new Segment(from, to, missing, payload.loadIntoMemory());
     }
 

@@ -75,10 +75,12 @@ final class Stall implements Invariant {
                     .findStageSupply(query.stages().size() - 1);
             lastAnyTime = supply.any() ? now : lastAnyTime;
             // A restarted process is active from the second sample after its start, so this looks one sample ahead.
-            Set<String> nextActiveProcesses = history.samples()
-                    .getOrDefault(entry.getKey() + 1, entry.getValue())
-                    .activeProcesses();
-            if (!entry.getValue().activeProcesses().containsAll(nextActiveProcesses)) {
+            ClusterSample nextSample = history.samples().getOrDefault(entry.getKey() + 1, entry.getValue());
+            if (!entry.getValue().activeProcesses().containsAll(nextSample.activeProcesses())
+                    || (!nextSample.equals(entry.getValue())
+                            && !nextSample
+                                    .blockedLinks()
+                                    .containsAll(entry.getValue().blockedLinks()))) {
                 lastActivationTime = now;
             }
             lastUnreachableTime = reachability.isAnyReachable(entry.getKey()) ? lastUnreachableTime : now;
@@ -92,7 +94,7 @@ final class Stall implements Invariant {
                     .collect(Collectors.toSet());
             cursor.advanceTo(now);
             QueryEvent.Status status = cursor.getStatus();
-            // Input that a paused node had buffered may end a stall that has been reported.
+            // Input that a paused or cut-off node had buffered may end a stall that has been reported.
             if (lastActivationTime > lastAnyTime) {
                 lastAnyTime = Math.max(lastAnyTime, cursor.getResumptionTime());
             }
