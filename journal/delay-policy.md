@@ -7,7 +7,7 @@ in case the input returns. Holding gives fewer tentative rows.
 
 ## Measurement
 
-Both are in commit COMPARISON, with `DelayPolicyComparison` in the tests of `simulation`; `-Daustralis.delayEveryBucket=true`
+Both are in commit 0b9dba5, with `DelayPolicyComparison` in the tests of `simulation`; `-Daustralis.delayEveryBucket=true`
 selects the second. A simulated cluster of four regions runs a query with a bound of 3 s, and one region is cut off. Latency
 is that of the reachable rows from within the split. Cells are seeds 1 to 3, in virtual time.
 

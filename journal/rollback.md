@@ -11,7 +11,7 @@ After healing, a fragment needs its state as of the cut. Borealis describes two 
 
 ## Measurement
 
-Both are in commit COMPARISON, with `RollbackComparison` in the tests of `dpc`; `-Daustralis.undoRedo=true` selects the second.
+Both are in commit 0b9dba5, with `RollbackComparison` in the tests of `dpc`; `-Daustralis.undoRedo=true` selects the second.
 It runs one real `Fragment` with a hopping count over two inputs in memory, one of which fails. The stable output had the
 same digest in both. Cells are ms of thread CPU in the fifth pass, for three alternate runs while other work shared the
 machine.

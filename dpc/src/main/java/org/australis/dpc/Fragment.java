@@ -227,15 +227,17 @@ public final class Fragment {
             foregroundScheduled = true;
             long timeoutNanos =
                     timeline.getDeadlineNanos() + (work == Work.REVISION ? timeline.getDeadlineNanos() / 8 : 0);
-            environment.scheduler().executeComputation(timeoutNanos, () -> {
+            union.getTurns().submit(timeoutNanos, findPosition(work), () -> {
                 runForegroundWork();
             });
         } else if (!backgroundScheduled && findBackgroundWork() != null) {
             backgroundScheduled = true;
-            environment.scheduler().executeInBackground(stableLane.getCursor(), () -> {
-                backgroundScheduled = false;
-                runWork(findBackgroundWork());
-            });
+            environment
+                    .scheduler()
+                    .executeInBackground(reviser.hasLiveWork() ? Timestamps.BEGINNING : stableLane.getCursor(), () -> {
+                        backgroundScheduled = false;
+                        runWork(findBackgroundWork());
+                    });
         }
     }
 
@@ -246,6 +248,7 @@ public final class Fragment {
         for (int count = 0; work != null && !closed && count < MAX_FOREGROUND_STEP_COUNT; count++) {
             runWork(work);
             work = environment.clock().monotonicNanos() < endNanos ? findForegroundWork() : null;
+            work = work != null && union.getTurns().hasTurnBefore(findPosition(work)) ? null : work;
         }
         foregroundScheduled = false;
         scheduleWork();
@@ -268,6 +271,15 @@ public final class Fragment {
             output.onFailure(exception);
         }
         scheduleWork();
+    }
+
+    private long findPosition(Work work) {
+        return switch (work) {
+            case STABLE, FORK -> stableLane.getCursor();
+            case TENTATIVE -> Objects.requireNonNull(tentativeLane).getCursor();
+            case REVISION ->
+                Objects.requireNonNull(reviser.getRevision()).lane().getCursor();
+        };
     }
 
     private boolean canStepStableLane() {

@@ -130,7 +130,8 @@ public final class Lane {
     }
 
     private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to) {
-        List<MissingInput> causes = absences.recordStep(missing, from, to);
+        List<MissingInput> absent = absences.recordStep(missing, from, to);
+        List<MissingInput> causes = new ArrayList<>();
         lacksCurrentInput = MissingInputs.weighAbsentInput(missing) > 0;
         for (MissingInput entry : missing) {
             if (entry.cause() == MissingInput.Cause.UNCOMMITTED) {
@@ -138,8 +139,10 @@ public final class Lane {
             }
         }
 
-        if (!causes.isEmpty()) {
-            return MissingInputs.merge(causes);
+        if (!absent.isEmpty() || !causes.isEmpty()) {
+            List<MissingInput> merged = new ArrayList<>(absent);
+            merged.addAll(MissingInputs.merge(causes));
+            return List.copyOf(merged);
         }
         return missing.isEmpty() ? List.of(program.identity().withSince(outputFrom)) : MissingInputs.merge(missing);
     }

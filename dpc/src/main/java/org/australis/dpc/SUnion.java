@@ -30,6 +30,8 @@ public final class SUnion {
     private final FragmentInput input;
     private final OriginTimeline timeline;
     private final long boundaryGrid;
+    private final TurnQueue turns;
+    private final HealingWait healingWait = new HealingWait();
     private final Set<Listener> listeners = new LinkedHashSet<>();
     private long stableFrontier = Timestamps.BEGINNING;
     private long tentativeFrontier = Timestamps.BEGINNING;
@@ -51,6 +53,7 @@ public final class SUnion {
         this.environment = environment;
         this.input = input;
         timeline = new OriginTimeline(deadlineNanos);
+        turns = new TurnQueue(environment.scheduler());
     }
 
     /** Records that a channel has received a span, which its source sent at {@code originNanos}. */
@@ -108,6 +111,10 @@ public final class SUnion {
                                 channel.getStableFrontier() > exactStableFrontier || channel.isReceivingBacklog());
     }
 
+    TurnQueue getTurns() {
+        return turns;
+    }
+
     FragmentInput getInput() {
         return input;
     }
@@ -135,13 +142,17 @@ public final class SUnion {
         long overdueFrontier = timeline.getOverdueFrontier();
         long stable = input.getStableLimit();
         long available = timeline.getLiveFrontier();
+        int absentCount = 0;
         for (FragmentInput.Channel channel : input.getChannels()) {
             stable = Math.min(stable, channel.getStableFrontier());
             long live = channel.getLiveFrontier();
             if (live >= overdueFrontier) {
                 available = Math.min(available, live);
+            } else {
+                absentCount++;
             }
         }
+        available = healingWait.update(now, absentCount) ? overdueFrontier : available;
         if (stable > exactStableFrontier) {
             exactStableFrontier = stable;
             lastAdvanceNanos = now;

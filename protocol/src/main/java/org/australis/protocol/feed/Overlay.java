@@ -85,7 +85,9 @@ final class Overlay {
     }
 
     /** Replaces the content of the segment's span. */
-    void put(Segment segment) {
+    void put(Segment shared) {
+        // Spilling ties a payload to a file of this overlay, which the caller's segment may outlive.
+        Segment segment = shared.loadIntoMemory();
         remove(segment.from(), segment.to());
         Map.Entry<Long, Segment> previous = segmentsByStart.lowerEntry(segment.from());
         Segment extended = previous == null ? null : previous.getValue().tryExtend(segment);

@@ -17,10 +17,14 @@ final class Connector {
     /** TCP retransmits a lost SYN only after 1 s, so a fresh attempt finds a healed link sooner. */
     private static final long ATTEMPT_INTERVAL_NANOS = 240 * Timestamps.MILLISECOND;
 
-    private static final long RELAYED_ATTEMPT_INTERVAL_NANOS = Timestamps.SECOND;
+    private static final long RARE_ATTEMPT_INTERVAL_NANOS = Timestamps.SECOND;
 
     /** Ends an attempt before its SYN is retransmitted, so that few attempts complete at once after healing. */
     private static final long ATTEMPT_TIMEOUT_NANOS = 900 * Timestamps.MILLISECOND;
+    /** At healing all pending attempts connect at once, so none waits much longer than a TLS handshake takes. */
+    private static final int ATTEMPT_ROUND_TRIP_COUNT = 3;
+    /** From then on, only LIVE connections make frequent attempts. */
+    private static final long LONG_OUTAGE_NANOS = 5 * Timestamps.SECOND;
     /** One attempt is kept this long, so that a very slow link still connects. */
     private static final long OLDEST_ATTEMPT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
 
@@ -30,6 +34,7 @@ final class Connector {
      */
     private static final long VERIFICATION_HOLD_NANOS = 3 * Timestamps.SECOND;
 
+    private static final long MIN_ATTEMPT_TIMEOUT_NANOS = 100 * Timestamps.MILLISECOND;
     private static final long RELAY_DELAY_NANOS = Timestamps.SECOND;
     private static final long TUNNEL_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
     /** A tunnel may connect because the split has just healed. It then loses to the next direct attempt. */
@@ -53,6 +58,7 @@ final class Connector {
     private @Nullable Attempt tunnelAttempt;
     private @Nullable String lastRelayName;
     private long nextAttemptTime;
+    private long attemptTimeoutNanos = ATTEMPT_TIMEOUT_NANOS;
     private long unansweredSinceTime = Long.MAX_VALUE;
 
     Connector(
@@ -75,7 +81,7 @@ final class Connector {
         for (int index = directAttempts.size() - 1; index >= 0; index--) {
             long timeoutNanos = index == 0 || directAttempts.get(index).verificationStartTime != Long.MIN_VALUE
                     ? OLDEST_ATTEMPT_TIMEOUT_NANOS
-                    : ATTEMPT_TIMEOUT_NANOS;
+                    : attemptTimeoutNanos;
             if (now - directAttempts.get(index).startTime > timeoutNanos) {
                 directAttempts.remove(index).connection.close();
             }
@@ -83,7 +89,9 @@ final class Connector {
         if (now >= nextAttemptTime
                 && directAttempts.stream()
                         .noneMatch(attempt -> now < attempt.verificationStartTime + VERIFICATION_HOLD_NANOS)) {
-            nextAttemptTime = now + (relayed ? RELAYED_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
+            boolean isRare =
+                    relayed || (trafficClass != TrafficClass.LIVE && now - unansweredSinceTime > LONG_OUTAGE_NANOS);
+            nextAttemptTime = now + (isRare ? RARE_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
             unansweredSinceTime = Math.min(unansweredSinceTime, now);
             directAttempts.add(new Attempt(now, null));
         }
@@ -186,6 +194,10 @@ final class Connector {
         public void onFrame(byte[] frame) {
             if (link != null) {
                 link.receiveFrame(frame);
+                if (relayName == null && link.getPeerClock().getRoundTripNanos() > 0) {
+                    attemptTimeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS
+                            + ATTEMPT_ROUND_TRIP_COUNT * link.getPeerClock().getRoundTripNanos();
+                }
             }
         }
 

@@ -172,6 +172,16 @@ class FeedTest {
     }
 
     @Test
+    void acceptedSegmentStaysReadableAfterItsSpillFileIsDeleted() {
+        Feed feed = new Feed(storage, "feed", 0);
+        Segment first = createSegment(0, 100, 1);
+        feed.accept(first, false);
+        feed.accept(createSegment(100, 500, 1), false);
+        feed.accept(createSegment(0, 500, 0), false);
+        assertThat(first.decodeRows().rowCount()).isEqualTo(10_000);
+    }
+
+    @Test
     void syncedSegmentsSurvivePowerLossAndTrimmingFreesFiles() {
         Feed feed = new Feed(storage, "feed", 0);
         for (int time = 0; time < 30_000; time += 100) {
