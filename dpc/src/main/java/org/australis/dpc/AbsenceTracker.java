@@ -1,5 +1,6 @@
 package org.australis.dpc;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Remembers which input was absent from a lane's steps. It affects the output for one lookback beyond them. */
 final class AbsenceTracker {
-    /** {@code until} is the end of the last span from which the input was absent. */
-    private record Absence(MissingInput input, long until) {}
+    private static final class Absence {
+        MissingInput input;
+        /** The end of the last span from which the input was absent. */
+        long until;
+
+        Absence(MissingInput input, long until) {
+            this.input = input;
+            this.until = until;
+        }
+    }
 
     private final long lookback;
     /** The keys have no {@code since}, so input that is absent again and again has one entry. */
@@ -20,12 +29,17 @@ final class AbsenceTracker {
     /** The merged inputs of {@link #absences}, or null after a change. */
     private @Nullable List<MissingInput> mergedInputs;
 
+    /** The absent input of the last step, and its entries. Most steps lack the same as their predecessor. */
+    private List<MissingInput> lastAbsent = List.of();
+
+    private final List<Absence> lastAbsences = new ArrayList<>();
+
     AbsenceTracker(long lookback) {
         this.lookback = lookback;
     }
 
     void addAll(AbsenceTracker other) {
-        absences.putAll(other.absences);
+        other.absences.forEach((key, absence) -> absences.put(key, new Absence(absence.input, absence.until)));
         mergedInputs = null;
     }
 
@@ -35,19 +49,25 @@ final class AbsenceTracker {
 
     /** Records a step, and returns the absent input that affects its output. */
     List<MissingInput> recordStep(List<MissingInput> missing, long from, long to) {
-        boolean changed = absences.values().removeIf(absence -> Timestamps.add(absence.until(), lookback) <= from);
-        for (MissingInput entry : missing) {
-            if (entry.cause() == MissingInput.Cause.ABSENT) {
-                MissingInput key = entry.withSince(Timestamps.BEGINNING);
-                Absence old = absences.get(key);
-                MissingInput input = old != null && old.input().since() <= entry.since() ? old.input() : entry;
-                absences.put(key, new Absence(input, to));
-                changed |= old == null || input.since() < old.input().since();
+        List<MissingInput> absent = new ArrayList<>(missing);
+        absent.removeIf(entry -> entry.cause() != MissingInput.Cause.ABSENT);
+        if (!absent.equals(lastAbsent)) {
+            removeExpired(from);
+            lastAbsent = absent;
+            lastAbsences.clear();
+            for (MissingInput entry : absent) {
+                Absence absence =
+                        absences.computeIfAbsent(entry.withSince(Timestamps.BEGINNING), _ -> new Absence(entry, to));
+                absence.input = absence.input.since() <= entry.since() ? absence.input : entry;
+                lastAbsences.add(absence);
             }
+            mergedInputs = null;
         }
-        if (changed || mergedInputs == null) {
+        lastAbsences.forEach(absence -> absence.until = to);
+        removeExpired(from);
+        if (mergedInputs == null) {
             mergedInputs = MissingInputs.merge(
-                    absences.values().stream().map(Absence::input).toList());
+                    absences.values().stream().map(absence -> absence.input).toList());
         }
         return mergedInputs;
     }
@@ -56,11 +76,17 @@ final class AbsenceTracker {
     long findExpiry(long from, long limit) {
         long end = limit;
         for (Absence absence : absences.values()) {
-            long expiry = Timestamps.add(absence.until(), lookback);
+            long expiry = Timestamps.add(absence.until, lookback);
             if (expiry > from) {
                 end = Math.min(end, expiry);
             }
         }
         return end;
+    }
+
+    private void removeExpired(long time) {
+        if (absences.values().removeIf(absence -> Timestamps.add(absence.until, lookback) <= time)) {
+            mergedInputs = null;
+        }
     }
 }

@@ -139,7 +139,10 @@ public final class Lane {
             }
         }
 
-        if (!absent.isEmpty() || !causes.isEmpty()) {
+        if (causes.isEmpty() && !absent.isEmpty()) {
+            return absent;
+        }
+        if (!causes.isEmpty()) {
             List<MissingInput> merged = new ArrayList<>(absent);
             merged.addAll(MissingInputs.merge(causes));
             return List.copyOf(merged);

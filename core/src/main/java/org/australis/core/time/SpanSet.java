@@ -1,53 +1,32 @@
 package org.australis.core.time;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A mutable set of timestamps, stored as disjoint, non-adjacent spans. */
 public final class SpanSet {
-    private final TreeMap<Long, Long> endByStart = new TreeMap<>();
+    /** The start and the end of each span, in ascending order. Most sets have few spans, and change at the last. */
+    private final LongArrayList edges = new LongArrayList();
 
     public boolean isEmpty() {
-        return endByStart.isEmpty();
+        return edges.isEmpty();
     }
 
     public void add(long from, long to) {
-        if (from >= to) {
-            return;
-        }
-        Map.Entry<Long, Long> previous = endByStart.floorEntry(from);
-        long start = previous != null && previous.getValue() >= from ? previous.getKey() : from;
-        Map.Entry<Long, Long> last = endByStart.floorEntry(to);
-        long end = last == null ? to : Math.max(to, last.getValue());
-        endByStart.subMap(start, false, end, true).clear();
-        endByStart.put(start, end);
+        setMembership(from, to, true);
     }
 
     public void remove(long from, long to) {
-        if (from >= to) {
-            return;
-        }
-        Map.Entry<Long, Long> last = endByStart.lowerEntry(to);
-        if (last == null) {
-            return;
-        }
-        if (last.getValue() > to) {
-            endByStart.put(to, last.getValue());
-        }
-        Map.Entry<Long, Long> previous = endByStart.lowerEntry(from);
-        if (previous != null && previous.getValue() > from) {
-            endByStart.put(previous.getKey(), from);
-        }
-        endByStart.subMap(from, to).clear();
+        setMembership(from, to, false);
     }
 
     /** Returns the first timestamp at or after {@code from} that is not in the set. */
     public long findContiguousEnd(long from) {
-        Map.Entry<Long, Long> entry = endByStart.floorEntry(from);
-        return entry == null ? from : Math.max(from, entry.getValue());
+        int index = countEdges(from, true);
+        return isEndIndex(index) ? edges.getLong(index) : from;
     }
 
     public boolean contains(long from, long to) {
@@ -56,38 +35,16 @@ public final class SpanSet {
 
     /** Returns the parts of {@code [from, to)} that are in the set, in time order. */
     public List<Span> intersect(long from, long to) {
-        List<Span> spans = new ArrayList<>();
-        if (from >= to) {
-            return spans;
-        }
-        Long first = endByStart.floorKey(from);
-        endByStart.subMap(first == null ? from : first, to).forEach((start, end) -> {
-            if (end > from) {
-                spans.add(new Span(Math.max(start, from), Math.min(end, to)));
-            }
-        });
-        return spans;
+        return listParts(from, to, true);
     }
 
     /** Returns the parts of {@code [from, to)} that are not in the set, in time order. */
     public List<Span> findGaps(long from, long to) {
-        List<Span> gaps = new ArrayList<>();
-        long cursor = from;
-        for (Span span : intersect(from, to)) {
-            if (span.from() > cursor) {
-                gaps.add(new Span(cursor, span.from()));
-            }
-            cursor = span.to();
-        }
-        if (cursor < to) {
-            gaps.add(new Span(cursor, to));
-        }
-        return gaps;
+        return listParts(from, to, false);
     }
 
     public @Nullable Span findLast() {
-        Map.Entry<Long, Long> entry = endByStart.lastEntry();
-        return entry == null ? null : new Span(entry.getKey(), entry.getValue());
+        return isEmpty() ? null : new Span(edges.getLong(edges.size() - 2), edges.getLong(edges.size() - 1));
     }
 
     public List<Span> toList() {
@@ -97,5 +54,43 @@ public final class SpanSet {
     @Override
     public String toString() {
         return toList().toString();
+    }
+
+    private void setMembership(long from, long to, boolean isMember) {
+        if (from >= to) {
+            return;
+        }
+        int firstIndex = countEdges(from, false);
+        int endIndex = countEdges(to, true);
+        edges.removeElements(firstIndex, endIndex);
+        if (isEndIndex(endIndex) != isMember) {
+            edges.add(firstIndex, to);
+        }
+        if (isEndIndex(firstIndex) != isMember) {
+            edges.add(firstIndex, from);
+        }
+    }
+
+    private List<Span> listParts(long from, long to, boolean isMember) {
+        List<Span> parts = new ArrayList<>(1);
+        long cursor = from;
+        for (int index = countEdges(from, true); cursor < to; index++) {
+            long end = index < edges.size() ? Math.min(to, edges.getLong(index)) : to;
+            if (isEndIndex(index) == isMember) {
+                parts.add(new Span(cursor, end));
+            }
+            cursor = end;
+        }
+        return parts;
+    }
+
+    /** Returns the number of edges before {@code time}, and at it if {@code inclusive}. */
+    private int countEdges(long time, boolean inclusive) {
+        int index = Arrays.binarySearch(edges.elements(), 0, edges.size(), time);
+        return index < 0 ? -index - 1 : inclusive ? index + 1 : index;
+    }
+
+    private static boolean isEndIndex(int index) {
+        return index % 2 == 1;
     }
 }

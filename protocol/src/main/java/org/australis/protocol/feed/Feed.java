@@ -84,8 +84,7 @@ public final class Feed {
             Segment old = overlapping.slice(incoming.from(), incoming.to());
             int oldWeight = MissingInputs.weighAbsentInput(old.missing());
             // Rows over complete input cannot change, so only a segment with absent input is compared.
-            if (weight < oldWeight
-                    || (isRevision && weight == oldWeight && weight > 0 && haveDifferentRows(old, incoming))) {
+            if (weight < oldWeight || (weight == oldWeight && weight > 0 && winsTie(incoming, old, isRevision))) {
                 replaced.add(old.from(), old.to());
                 changed.add(old.from(), old.to());
             } else if (incoming.isStable() && !old.isStable()) {
@@ -235,6 +234,18 @@ public final class Feed {
     public void close() {
         log.close();
         overlay.removeBefore(Timestamps.END);
+    }
+
+    /** Of two views that lack as much, the one that the feed has followed wins, so rows that it has shown do not vanish. */
+    private boolean winsTie(Segment incoming, Segment old, boolean isRevision) {
+        Segment previous = overlay.findPrevious(incoming.from());
+        if (previous != null && !incoming.missing().equals(old.missing())) {
+            boolean oldLosesInput = MissingInputs.lacksOtherInput(old.missing(), previous.missing());
+            if (oldLosesInput != MissingInputs.lacksOtherInput(incoming.missing(), previous.missing())) {
+                return oldLosesInput;
+            }
+        }
+        return isRevision && haveDifferentRows(old, incoming);
     }
 
     private static boolean haveDifferentRows(Segment old, Segment incoming) {

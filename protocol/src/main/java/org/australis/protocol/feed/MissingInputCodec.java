@@ -20,13 +20,29 @@ final class MissingInputCodec {
     /** Direct-mapped by the hash of the bytes. Its elements are immutable, so threads share it without a lock. */
     private static final @Nullable Encoding[] CACHE = new Encoding[CACHE_SIZE];
 
+    /** Direct-mapped by the identity of the list. */
+    private static final @Nullable Encoding[] WRITE_CACHE = new Encoding[CACHE_SIZE];
+
     private MissingInputCodec() {}
 
+    @SuppressWarnings("ReferenceEquality") // Comparing the entries would cost as much as encoding them.
     static void write(WireWriter writer, List<MissingInput> entries) {
         if (entries.isEmpty()) {
             writer.writeVarLong(0);
             return;
         }
+        int slot = Math.floorMod(System.identityHashCode(entries), CACHE_SIZE);
+        Encoding encoding = WRITE_CACHE[slot];
+        if (encoding == null || encoding.entries() != entries) {
+            // The copy of a mutable list is another object, so it is never found.
+            encoding = new Encoding(List.copyOf(entries), ByteBuffer.wrap(encodeEntries(entries)));
+            WRITE_CACHE[slot] = encoding;
+        }
+        writer.writeVarLong(encoding.bytes().capacity());
+        writer.writeRaw(encoding.bytes().array(), 0, encoding.bytes().capacity());
+    }
+
+    private static byte[] encodeEntries(List<MissingInput> entries) {
         WireWriter list = new WireWriter();
         list.writeList(entries, (target, entry) -> {
             target.writeEnum(entry.cause());
@@ -36,8 +52,7 @@ final class MissingInputCodec {
             target.writeString(entry.fragment());
             target.writeLong(entry.since());
         });
-        writer.writeVarLong(list.size());
-        writer.writeRaw(list.array(), 0, list.size());
+        return list.toByteArray();
     }
 
     static List<MissingInput> read(WireReader reader) {

@@ -51,12 +51,26 @@ public final class MissingInputs {
 
     /** Returns whether some input is absent according to {@code entries} but not according to {@code others}. */
     static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) {
-        return !entries.equals(others)
-                && entries.stream()
-                        .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
-                        .anyMatch(entry -> others.stream()
-                                .noneMatch(other -> BY_SUBJECT.compare(entry, other) == 0
-                                        && other.sites().containsAll(entry.sites())));
+        if (entries.equals(others)) {
+            return false;
+        }
+        for (MissingInput entry : entries) {
+            if (entry.cause() == MissingInput.Cause.ABSENT && !isCovered(entry, others)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isCovered(MissingInput entry, List<MissingInput> others) {
+        for (MissingInput other : others) {
+            if (other.region().equals(entry.region())
+                    && BY_SUBJECT.compare(entry, other) == 0
+                    && other.sites().containsAll(entry.sites())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static MissingInput combine(MissingInput first, MissingInput second) {

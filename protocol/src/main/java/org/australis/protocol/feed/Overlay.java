@@ -66,6 +66,13 @@ final class Overlay {
         return segmentsByStart.get(time);
     }
 
+    /** Returns the last segment that starts before {@code time}. */
+    @Nullable
+    Segment findPrevious(long time) {
+        Map.Entry<Long, Segment> entry = segmentsByStart.lowerEntry(time);
+        return entry == null ? null : entry.getValue();
+    }
+
     long findFirstStableStart() {
         return stableCoverage.isEmpty()
                 ? Timestamps.END
@@ -88,7 +95,9 @@ final class Overlay {
     void put(Segment shared) {
         // Spilling ties a payload to a file of this overlay, which the caller's segment may outlive.
         Segment segment = shared.loadIntoMemory();
-        remove(segment.from(), segment.to());
+        if (!coverage.intersect(segment.from(), segment.to()).isEmpty()) {
+            remove(segment.from(), segment.to());
+        }
         Map.Entry<Long, Segment> previous = segmentsByStart.lowerEntry(segment.from());
         Segment extended = previous == null ? null : previous.getValue().tryExtend(segment);
         Segment stored =

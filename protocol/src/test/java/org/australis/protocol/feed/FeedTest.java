@@ -182,6 +182,18 @@ class FeedTest {
     }
 
     @Test
+    void viewThatTheFeedHasFollowedWinsATieInEitherOrder() {
+        List<MissingInput> otherView =
+                List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r02", List.of("5"), "", 0));
+        Feed feed = new Feed(storage, "feed", 0);
+        feed.accept(createSegment(0, 10, 1), false);
+        feed.accept(Segment.create(10, 20, Batch.EMPTY, otherView), false);
+        assertThat(feed.accept(createSegment(10, 20, 1), false)).containsExactly(new Span(10, 20));
+        assertThat(feed.accept(Segment.create(10, 20, Batch.EMPTY, otherView), true))
+                .isEmpty();
+    }
+
+    @Test
     void syncedSegmentsSurvivePowerLossAndTrimmingFreesFiles() {
         Feed feed = new Feed(storage, "feed", 0);
         for (int time = 0; time < 30_000; time += 100) {
