@@ -15,7 +15,7 @@ final class TurnQueue {
             new PriorityQueue<>((first, second) -> first.position() == second.position()
                     ? Long.compare(first.sequence(), second.sequence())
                     : Long.compare(first.position(), second.position()));
-    private final Runnable runFirstTurn = () -> turns.remove().task().run();
+
     private long nextSequence;
 
     TurnQueue(Scheduler scheduler) {
@@ -25,7 +25,7 @@ final class TurnQueue {
     /** Queues a computation whose lane is at {@code position}. */
     void submit(long timeoutNanos, long position, Runnable task) {
         turns.add(new Turn(position, nextSequence++, task));
-        scheduler.executeComputation(timeoutNanos, runFirstTurn);
+        scheduler.executeComputation(timeoutNanos, () -> turns.remove().task().run());
     }
 
     boolean hasTurnBefore(long position) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionChannel implements MemberConnection.Listener {
     private static final long RESEND_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+    private static final long LONG_OUTAGE_NANOS = 10 * Timestamps.SECOND;
+    /** After a long outage the queries need this long to catch up with live input. See journal/overload-recovery.md. */
+    private static final long BACKLOG_DELAY_NANOS = 3 * Timestamps.SECOND;
     /** A larger segment is bulk input. Its receipt is late because of its size, so a second copy would not help. */
     private static final int MAX_HEDGED_BYTES = 1 << 20;
 
@@ -46,12 +49,15 @@ final class PartitionChannel implements MemberConnection.Listener {
     private Term primaryTerm = Term.NONE;
     private long epoch;
     private long resendNanos;
+    private long lastPrimaryNanos;
+    private long backlogStartNanos;
     private boolean closed;
 
     PartitionChannel(Endpoint endpoint, String table, String region, List<String> memberNames) {
         this.endpoint = endpoint;
         this.table = table;
         this.region = region;
+        lastPrimaryNanos = endpoint.monotonicNanos();
         addMembers(memberNames);
     }
 
@@ -192,9 +198,15 @@ final class PartitionChannel implements MemberConnection.Listener {
         }
         MemberConnection target = primary;
         if (target != null) {
+            if (now - lastPrimaryNanos > LONG_OUTAGE_NANOS) {
+                backlogStartNanos = now + BACKLOG_DELAY_NANOS;
+            }
+            lastPrimaryNanos = now;
             long firstLiveId = liveSegments.isEmpty() ? Long.MAX_VALUE : liveSegments.firstKey();
             sendToPrimary(unsentSegments.tailMap(firstLiveId, true), target::trySendLive);
-            sendToPrimary(unsentSegments.headMap(firstLiveId, false), target::trySendBacklog);
+            if (now >= backlogStartNanos) {
+                sendToPrimary(unsentSegments.headMap(firstLiveId, false), target::trySendBacklog);
+            }
         }
         MemberConnection hedgeTarget = hasResponsivePrimary() ? null : findHedgeTarget();
         if (hedgeTarget != null) {

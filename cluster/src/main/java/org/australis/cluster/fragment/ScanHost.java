@@ -84,10 +84,12 @@ final class ScanHost {
         long now = endpoint.monotonicNanos();
         recomputations.releaseBlocks();
         for (ScanInput input : List.copyOf(inputs.values())) {
-            // Consumers wait at a remote member while its region is cut off. After healing they return to the home
-            // members.
-            if (input.updateStall(now) && !input.getKey().partition().region().equals(endpoint.region())) {
-                input.onReset();
+            // Consumers wait at every member during a stall. When it ends, they return to the preferred one.
+            if (input.updateStall(now)) {
+                closeScans(key -> {
+                    RunningScan scan = Objects.requireNonNull(scans.get(key));
+                    return scan.getInput().equals(input) && !isPreferred(key, scan);
+                });
             }
         }
         scans.forEach((key, scan) -> {

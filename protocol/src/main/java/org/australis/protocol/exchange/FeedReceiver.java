@@ -128,6 +128,9 @@ public final class FeedReceiver {
         }
         if (mode == Mode.FIRST_HEALTHY) {
             staggerNanos = Math.max(RECONNECT_STAGGER_NANOS, 5 * silenceTimeoutNanos / 2);
+            if (endpoint.monotonicNanos() - lastHealthyNanos > 3 * LONG_OUTAGE_NANOS && !isAnyReplicaProducing()) {
+                lagProbe.skipProbe(endpoint.monotonicNanos());
+            }
             updateHedge(
                     lagProbe.update(endpoint.monotonicNanos(), isLagging),
                     Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));

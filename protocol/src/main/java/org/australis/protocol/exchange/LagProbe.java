@@ -15,6 +15,13 @@ final class LagProbe {
     private long startNanos;
     private long periodNanos;
 
+    /** Starts no probe for the lag that begins now, which is expected because the input has just returned. */
+    void skipProbe(long now) {
+        lastLagNanos = now;
+        startNanos = now - DURATION_NANOS;
+        periodNanos = MIN_PERIOD_NANOS / 2;
+    }
+
     /** Returns whether further replicas should be compared with the current one now. */
     boolean update(long now, boolean isLagging) {
         if (!isLagging) {
