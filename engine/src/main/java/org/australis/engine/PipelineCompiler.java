@@ -1,5 +1,6 @@
 package org.australis.engine;
 
+import org.australis.engine.join.LookupJoinOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -99,7 +100,9 @@ public final class PipelineCompiler {
             case PlanNode.GroupAggregate aggregate -> () -> new GroupAggregateOperator(aggregate);
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
             case PlanNode.Over over -> () -> new OverOperator(over);
-            case PlanNode.IntervalJoin join -> IntervalJoinOperator.compile(join);
+            case PlanNode.IntervalJoin join ->
+ join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
+ case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);
             case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
         };
     }

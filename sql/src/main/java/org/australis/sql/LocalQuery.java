@@ -1,5 +1,6 @@
 package org.australis.sql;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,12 +21,14 @@ import org.australis.engine.plan.QueryPlan;
 public final class LocalQuery {
     private final QueryPlan plan;
     private final long start;
+private final long[] scanStarts;
     private final List<Pipeline> scans = new ArrayList<>();
     private final List<List<Pipeline>> partitionsByStage = new ArrayList<>();
 
     public LocalQuery(QueryPlan plan, PipelineOptions options) {
         this.plan = plan;
         start = options.queryStart();
+ scanStarts = IntStream.range(0, plan.scans().size()).mapToLong(scan -> plan.computeInputStart(new QueryPlan.StageInput(true, scan), options.queryStart())).toArray();
         for (QueryPlan.Scan scan : plan.scans()) {
             scans.add(PipelineCompiler.compile(scan.root(), options).create());
         }
@@ -42,10 +45,11 @@ public final class LocalQuery {
      * one. Rows before {@link QueryPlan#computeInputStart}, and rows of a table that the query does not read, are ignored.
      */
     public void accept(String table, Batch batch) {
-        Batch rows = start == Timestamps.BEGINNING ? batch : batch.slice(plan.computeInputStart(start), Timestamps.END);
-        for (int index = 0; index < scans.size() && !rows.isEmpty(); index++) {
+        
+        for (int index = 0; index < scans.size() ; index++) {
             if (plan.scans().get(index).table().equals(table)) {
-                scans.get(index).accept(0, rows);
+                long from = scanStarts[index];
+scans.get(index).accept(0, from == Timestamps.BEGINNING ? batch : batch.slice(from, Timestamps.END));
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.australis.cluster.fragment;
 
+import org.australis.engine.plan.QueryPlan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,7 @@ final class ConsumerCheckpoints {
             oldest = Math.min(
                     oldest,
                     timesByReplica.getOrDefault(
-                            new Replica(fragment, node), query.getEntry().computeInputStart()));
+                            new Replica(fragment, node), query.getEntry().computeInputStart(new QueryPlan.StageInput(false, stage))));
         }
         return oldest;
     }

@@ -160,7 +160,7 @@ final class DeployedQuery {
     FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
         return new FragmentProgram(
                 factories.computeIfAbsent(step, this::createFactory),
-                entry.computeInputStart(),
+                entry.computeInputStart(step),
                 getStep(step).lookback(),
                 identity);
     }
@@ -168,7 +168,7 @@ final class DeployedQuery {
     /** Returns a program that shares no mutable state with any other, for use on another thread. */
     FragmentProgram compileUnshared(QueryPlan.StageInput step, MissingInput identity) {
         return new FragmentProgram(
-                createFactory(step), entry.computeInputStart(), getStep(step).lookback(), identity);
+                createFactory(step), entry.computeInputStart(step), getStep(step).lookback(), identity);
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {

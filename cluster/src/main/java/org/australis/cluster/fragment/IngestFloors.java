@@ -94,12 +94,14 @@ final class IngestFloors {
                 scan < query.getEntry().scans().size() && !query.getEntry().dropped();
                 scan++) {
             if (query.getScan(scan).table().equals(partition.table()) && readsPartition(query, scan, partition, view)) {
-                int stage = query.findConsumerStage(new QueryPlan.StageInput(true, scan));
+                QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
+ int stage = query.findConsumerStage(step);
+ long scanStart = query.getEntry().computeInputStart(step);
                 for (int index = 0; index < query.getStage(stage).partitionCount(); index++) {
                     floor = Math.min(
                             floor,
                             Timestamps.subtract(
-                                    checkpoints.findOldest(query, stage, index),
+                                    Math.max(scanStart, checkpoints.findOldest(query, stage, index)),
                                     query.getScan(scan).lookback()));
                 }
             }

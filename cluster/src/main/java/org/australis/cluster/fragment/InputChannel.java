@@ -13,6 +13,7 @@ import org.australis.protocol.feed.Segment;
 /** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
 final class InputChannel implements FragmentInput.Channel {
     private final int port;
+private final long producerStart;
     private final Feed feed;
     private final FeedReceiver receiver;
     private final Supplier<MissingInput> producerSupplier;
@@ -21,16 +22,18 @@ final class InputChannel implements FragmentInput.Channel {
     /**
      * Creates a channel.
      *
+     * @param producerStart the channel has no rows before it, and {@code feed} begins no earlier
      * @param producerSupplier describes the producer as absent
      * @param replicaSupplier reads the producer's replicas from the catalog, in order of preference
      */
     InputChannel(
-            int port,
+            int port, long producerStart,
             Feed feed,
             FeedReceiver receiver,
             Supplier<MissingInput> producerSupplier,
             Supplier<List<String>> replicaSupplier) {
         this.port = port;
+this.producerStart = producerStart;
         this.feed = feed;
         this.receiver = receiver;
         this.producerSupplier = producerSupplier;
@@ -68,9 +71,17 @@ final class InputChannel implements FragmentInput.Channel {
         return receiver.isFetchingStable();
     }
 
-    /** Passes the rows of a span to {@code sink}, and adds what they lack to {@code missing}. */
+    /** As {@link Feed#findStepEnd}. No step crosses the producer's start. */
+ long findStepEnd(long from, long limit, int maxRowCount) {
+ return from < producerStart ? Math.min(limit, producerStart) : feed.findStepEnd(from, limit, maxRowCount);
+ }
+
+ /** Passes the rows of a span to {@code sink}, and adds what they lack to {@code missing}. */
     void read(long from, long to, ObjIntConsumer<Batch> sink, List<MissingInput> missing) {
-        for (Segment segment : feed.read(from, to)) {
+        if (to <= producerStart) {
+return;
+}
+for (Segment segment : feed.read(from, to)) {
             Batch rows = segment.decodeRows();
             if (!rows.isEmpty()) {
                 sink.accept(rows, port);

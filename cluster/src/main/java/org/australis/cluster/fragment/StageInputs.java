@@ -1,5 +1,6 @@
 package org.australis.cluster.fragment;
 
+import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -240,7 +241,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     public long findStepEnd(long from, long limit, int maxRowCount) {
         long end = limit;
         for (InputChannel channel : channels) {
-            end = channel.getFeed().findStepEnd(from, end, maxRowCount / channels.size() + 1);
+            end = channel.findStepEnd(from, end, maxRowCount / channels.size() + 1);
         }
         return end;
     }
@@ -340,9 +341,10 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
             FeedReceiver.Mode mode,
             Supplier<MissingInput> producerSupplier,
             Supplier<List<String>> replicaSupplier) {
-        Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), start);
+        long producerStart = query.getEntry().computeInputStart(query.getProducer(feedId));
+ Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), Math.max(start, producerStart));
         channels.add(new InputChannel(
-                port, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producerSupplier, replicaSupplier));
+                port, producerStart, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producerSupplier, replicaSupplier));
         if (feedId instanceof FeedId.Scan) {
             scanReceivers.add(channels.getLast().getReceiver());
         }

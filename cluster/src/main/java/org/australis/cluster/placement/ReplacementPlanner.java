@@ -1,5 +1,6 @@
 package org.australis.cluster.placement;
 
+import org.australis.engine.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,7 @@ final class ReplacementPlanner {
         if (!replicas.isEmpty()) {
             boolean abandoned = nodes.lost().contains(entry.newNode())
                     || (!entry.move() && nodes.reachable().contains(entry.oldNode()));
-            long start = snapshot.get(QueryEntry.KIND, entry.query()).computeInputStart();
+            long start = snapshot.get(QueryEntry.KIND, entry.query()).computeInputStart(new QueryPlan.StageInput(false, entry.stage()));
             Predicate<String> isNewNode = entry.newNode()::equals;
             Predicate<String> isKept = abandoned ? isNewNode.negate() : isNewNode;
             long keptCheckpoint = findCheckpointTime(entry, statuses, isKept);

@@ -1,11 +1,13 @@
 package org.australis.core.schema;
 
+import java.util.List;
 import java.util.Map;
 
 /**
  * A stream table or a reference table. A column index is -1 where the table has no such column.
  *
  * @param options the remaining WITH options by lower-case name, such as retention and the file layout
+ * @param primaryKey if not empty, each row is a version of its key, and is valid until the next one
  */
 public record TableDefinition(
         String name,
@@ -14,4 +16,8 @@ public record TableDefinition(
         int timeColumn,
         int streamColumn,
         int siteColumn,
-        Map<String, String> options) {}
+        Map<String, String> options, List<Integer> primaryKey) {
+    public TableDefinition(String name, Schema schema, boolean reference, int timeColumn, int streamColumn, int siteColumn, Map<String, String> options) {
+        this(name, schema, reference, timeColumn, streamColumn, siteColumn, options, List.of());
+    }
+}

@@ -1,5 +1,7 @@
 package org.australis.engine.join;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +17,8 @@ import org.australis.core.time.Timestamps;
  * the last bucket.
  */
 final class Chunk {
+    static final int NO_TIME_COLUMN = -1;
+
     /** The exchange partitions rows by the same hash, so the buckets use bits from its middle. */
     private static final int BUCKET_SHIFT = 20;
 
@@ -37,15 +41,19 @@ final class Chunk {
     private final int[] bucketOffsets;
     private final int bucketMask;
 
+    /** Built for the first probe that has many candidates. Forks share the chunk, possibly across threads. */
+    private final Map<ValueColumn, ValueIndex> valueIndexes;
+
     /**
      * Indexes a non-empty batch.
      *
-     * @param timeColumn -1 to give every row the time 0
+     * @param timeColumn {@link #NO_TIME_COLUMN} to give every row the time 0
      */
     Chunk(Batch batch, List<Integer> keys, int timeColumn) {
         int rowCount = batch.rowCount();
         int bucketCount = keys.isEmpty() ? 1 : 2 * Integer.highestOneBit(rowCount);
         bucketMask = bucketCount - 1;
+valueIndexes = new ConcurrentHashMap<>();
         long[] keyHashes = RowHash.hashKeys(batch, keys);
         int[] buckets = new int[rowCount];
         for (int row = 0; row < rowCount; row++) {
@@ -78,6 +86,24 @@ final class Chunk {
         minTime = minimum;
         maxTime = maximum;
         minResultOffset = minOffset;
+    }
+
+    /** Shares the indexes of {@code source}. {@code rows} differs from its rows only in columns that are not indexed. */
+    Chunk(Chunk source, Batch rows) {
+        this.rows = rows;
+        times = source.times;
+        hashes = source.hashes;
+        minTime = source.minTime;
+        maxTime = source.maxTime;
+        minResultOffset = source.minResultOffset;
+        matchableCount = source.matchableCount;
+        bucketOffsets = source.bucketOffsets;
+        bucketMask = source.bucketMask;
+        valueIndexes = source.valueIndexes;
+    }
+
+    ValueIndex getValueIndex(ValueColumn column) {
+        return valueIndexes.computeIfAbsent(column, _ -> new ValueIndex(this, column));
     }
 
     int getRowCount() {

@@ -18,7 +18,7 @@ import org.australis.engine.state.BatchChunks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes {@link PlanNode.IntervalJoin} at each boundary. Port 0 is the left input.
+ * Executes a {@link PlanNode.IntervalJoin} that has no limit, at each boundary. Port 0 is the left input.
  *
  * <p>No row has a mutable "matched" flag. An ANTI or LEFT join probes for a left row once, when its last possible partner
  * has arrived, and retains right rows until then. A SEMI join removes a left row when it emits it.
@@ -28,6 +28,7 @@ public final class IntervalJoinOperator implements Operator {
     private final PlanNode.IntervalJoin node;
     private final ErrorCounter errors = new ErrorCounter();
     private final ChunkMatcher matcher;
+private final TimeRange range;
     private final JoinSide left;
     private final JoinSide right;
     private final List<JoinSide> sides;
@@ -51,6 +52,7 @@ public final class IntervalJoinOperator implements Operator {
     private IntervalJoinOperator(Program program) {
         this.program = program;
         node = program.node();
+range = new TimeRange(node.lower(), node.upper());
         matcher = new ChunkMatcher(program.condition(), errors);
         left = new JoinSide(node.leftKeys(), node.leftTime().index());
         right = program.isSelfJoin()
@@ -61,16 +63,16 @@ public final class IntervalJoinOperator implements Operator {
 
     /** Compiles the node's condition once for all the operators that the result creates. */
     public static Supplier<Operator> compile(PlanNode.IntervalJoin node) {
-        CompiledCondition predicate = JoinCondition.compilePredicate(
+        JoinCondition condition = JoinCondition.compile(
                 node.left().schema(), node.leftKeys(), node.right().schema(), node.rightKeys(), node.condition());
         long leftRetention = Timestamps.add(node.upper(), node.rightTime().maxOffset());
         long probeDelay = emitsUnmatchedRows(node.type())
-                ? Math.max(node.leftTime().maxOffset(), leftRetention)
+                ? node.computeProbeDelay()
                 : node.leftTime().maxOffset();
         Program program = new Program(
                 node,
                 node.schema(),
-                new JoinCondition(predicate, node.lower(), node.upper()),
+                condition,
                 leftRetention,
                 node.type() == JoinType.INNER
                         && node.left().equals(node.right())
@@ -95,10 +97,10 @@ public final class IntervalJoinOperator implements Operator {
         Chunk newRight = program.isSelfJoin() ? newLeft : right.indexPendingRows();
         if (node.type() == JoinType.INNER || node.type() == JoinType.LEFT) {
             for (int index = 0; newLeft != null && index < right.getChunkCount(); index++) {
-                matcher.emitPairs(newLeft, right.getChunk(index), output);
+                matcher.emitPairs(newLeft, right.getChunk(index), range, output);
             }
             for (int index = 0; newRight != null && index < oldLeftCount; index++) {
-                matcher.emitPairs(left.getChunk(index), newRight, output);
+                matcher.emitPairs(left.getChunk(index), newRight, range, output);
             }
         } else if (node.type() == JoinType.SEMI) {
             left.retainRows(chunk -> emitMatchedRows(chunk, chunk.equals(newLeft) ? 0 : oldRightCount, output));
@@ -147,7 +149,7 @@ public final class IntervalJoinOperator implements Operator {
     private long[] findMatchTimes(Chunk chunk, int[] rows, int firstRightChunk) {
         long[] matchTimes = BatchChunks.repeatTime(Timestamps.END, chunk.getRowCount());
         for (int index = firstRightChunk; index < right.getChunkCount(); index++) {
-            matcher.findMatches(chunk, rows, right.getChunk(index), matchTimes, node.type() == JoinType.SEMI);
+            matcher.findMatches(chunk, rows, right.getChunk(index), range, matchTimes, node.type() == JoinType.SEMI);
         }
         return matchTimes;
     }

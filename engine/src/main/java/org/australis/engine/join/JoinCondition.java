@@ -16,11 +16,10 @@ import org.jspecify.annotations.Nullable;
  * What makes two rows a pair.
  *
  * @param predicate the equality of the keys, which resolves hash collisions, and the join's other conditions
- * @param lower the smallest right time minus left time
- * @param upper the largest right time minus left time
+ * @param band a necessary condition of {@code predicate} that an index can answer
  */
-record JoinCondition(CompiledCondition predicate, long lower, long upper) {
-    static CompiledCondition compilePredicate(
+record JoinCondition(CompiledCondition predicate, @Nullable ValueBand band) {
+ static JoinCondition compile(
             Schema left,
             List<Integer> leftKeys,
             Schema right,
@@ -47,12 +46,9 @@ record JoinCondition(CompiledCondition predicate, long lower, long upper) {
                             new Expression.ColumnReference(left.size() + rightKeys.get(index), rightType)),
                     DataType.BOOLEAN));
         }
-        return CompiledCondition.compileJoinCondition(conjuncts, left.size());
+        return new JoinCondition(CompiledCondition.compileJoinCondition(conjuncts, left.size()),
+ condition == null ? null : ValueBand.findBand(condition, left.size()));
     }
 
-    /** Returns whether the time ranges of the chunks admit a pair. */
-    boolean canOverlap(Chunk left, Chunk right) {
-        return right.minTime <= Timestamps.add(left.maxTime, upper)
-                && right.maxTime >= Timestamps.add(left.minTime, lower);
-    }
+    
 }

@@ -1,5 +1,9 @@
 package org.australis.engine.join;
 
+import java.util.Arrays;
+import org.australis.core.batch.Column;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
@@ -18,58 +22,43 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.ReferenceJoin}. The table is indexed once, as a chunk in which every row has the same time. */
 public final class ReferenceJoinOperator implements StatelessOperator {
-    private static final int NO_TIME_COLUMN = -1;
-
-    private final Program program;
+    private final LookupMatcher.Program program;
+    private final List<LookupSide.Part> table;
     private final ErrorCounter errors = new ErrorCounter();
-    private final ChunkMatcher matcher;
+    private final LookupMatcher matcher;
 
-    /** What the operators of one node share. {@code table} is null if it has no rows. */
-    private record Program(
-            PlanNode.ReferenceJoin node,
-            Schema schema,
-            JoinCondition condition,
-            @Nullable Chunk table) {}
-
-    private ReferenceJoinOperator(Program program) {
+    private ReferenceJoinOperator(LookupMatcher.Program program, List<LookupSide.Part> table) {
         this.program = program;
-        this.matcher = new ChunkMatcher(program.condition(), errors);
+        this.table = table;
+        matcher = new LookupMatcher(program, errors);
     }
 
     /** Compiles the node's condition and indexes the table once for all the operators that the result creates. */
     public static Supplier<Operator> compile(PlanNode.ReferenceJoin node, Batch tableRows) {
-        CompiledCondition predicate = JoinCondition.compilePredicate(
+        JoinCondition condition = JoinCondition.compile(
                 node.input().schema(), node.keys(), node.tableSchema(), node.tableKeys(), node.condition());
+        LookupMatcher.Program program = LookupMatcher.Program.compile(node, node.type(), node.keys(), condition, node.limit());
+        List<LookupSide.Part> table = tableRows.isEmpty() ? List.of() : List.of(indexTable(node, tableRows));
+        return () -> new ReferenceJoinOperator(program, table);
+    }
+
+    private static LookupSide.Part indexTable(PlanNode.ReferenceJoin node, Batch rows) {
+        Column[] columns = new Column[node.tableSchema().size()];
+        Arrays.setAll(columns, index -> index < rows.columns().length ? rows.getColumn(index)
+                : new Column.Ints(IntStream.generate(() -> 1).limit(rows.rowCount()).toArray(), null));
         // A pair has the later result time of its rows, which must be that of the input row.
-        long[] resultTimes = BatchChunks.repeatTime(Timestamps.BEGINNING, tableRows.rowCount());
-        Batch timeless = new Batch(tableRows.rowCount(), resultTimes, tableRows.columns());
-        Chunk table = timeless.isEmpty() ? null : new Chunk(timeless, node.tableKeys(), NO_TIME_COLUMN);
-        Program program = new Program(node, node.schema(), new JoinCondition(predicate, 0, 0), table);
-        return () -> new ReferenceJoinOperator(program);
+        Batch timeless = new Batch(rows.rowCount(), BatchChunks.repeatTime(Timestamps.BEGINNING, rows.rowCount()), columns);
+        return new LookupSide.Part(new Chunk(timeless, node.tableKeys(), Chunk.NO_TIME_COLUMN), TimeRange.UNBOUNDED);
     }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        JoinType type = program.node().type();
-        Chunk table = program.table();
-        Chunk input = new Chunk(batch, program.node().keys(), NO_TIME_COLUMN);
-        if (table != null && (type == JoinType.INNER || type == JoinType.LEFT)) {
-            matcher.emitPairs(input, table, output);
-        }
-        if (type == JoinType.INNER) {
-            return;
-        }
-        long[] matchTimes = BatchChunks.repeatTime(Timestamps.END, batch.rowCount());
-        if (table != null) {
-            matcher.findMatches(input, input.selectRows(_ -> true), table, matchTimes, false);
-        }
-        int[] rows = input.selectRows(row -> (matchTimes[row] != Timestamps.END) == (type == JoinType.SEMI));
-        JoinOutput.emitLeftRows(input.rows, rows, row -> input.rows.times()[row], program.schema(), output);
+        matcher.joinRows(batch, Chunk.NO_TIME_COLUMN, table, output);
     }
 
     @Override
     public Operator fork() {
-        ReferenceJoinOperator copy = new ReferenceJoinOperator(program);
+        ReferenceJoinOperator copy = new ReferenceJoinOperator(program, table);
         copy.errors.setCount(errors.getCount());
         return copy;
     }

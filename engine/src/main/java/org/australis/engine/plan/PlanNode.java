@@ -1,5 +1,6 @@
 package org.australis.engine.plan;
 
+import org.australis.core.time.Timestamps;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.australis.core.schema.DataType;
@@ -290,6 +291,8 @@ public sealed interface PlanNode {
      * Joins rows with equal non-null keys, {@code lower <= rightTime - leftTime <= upper} and a true {@code condition}.
      * The key lists may be empty. A pair's result time is the later of its rows' result times; a SEMI row has that of its
      * earliest pair. An unmatched row's is {@code max(its own, leftTime + upper + rightTime.maxOffset)}.
+     *
+     * @param limit for INNER and LEFT only. With it, every result time is {@code leftTime + computeProbeDelay()}.
      */
     record IntervalJoin(
             PlanNode left,
@@ -300,9 +303,17 @@ public sealed interface PlanNode {
             TimeColumn leftTime,
             TimeColumn rightTime,
             long lower,
-            long upper,
-            @Nullable Expression condition)
-            implements PlanNode {
+            long upper, @Nullable Expression condition, @Nullable PairLimit limit) implements PlanNode {
+        public IntervalJoin(PlanNode left, PlanNode right, JoinType type, List<Integer> leftKeys, List<Integer> rightKeys,
+                TimeColumn leftTime, TimeColumn rightTime, long lower, long upper, @Nullable Expression condition) {
+            this(left, right, type, leftKeys, rightKeys, leftTime, rightTime, lower, upper, condition, null);
+        }
+
+        /** Returns how long after its time a left row and all of its partners have arrived. */
+        public long computeProbeDelay() {
+            return Math.max(leftTime.maxOffset(), Timestamps.add(upper, rightTime.maxOffset()));
+        }
+
         @Override
         public Schema schema() {
             return type.deriveSchema(left.schema(), right.schema());
@@ -314,16 +325,52 @@ public sealed interface PlanNode {
         }
     }
 
-    /** Joins each row to the rows of a reference table, which is the right side. Result times are kept. */
+    /**
+     * Joins each left row to the version of each primary key that is current at {@code leftTime}: the last right row, by
+     * time and then by column values, whose time is not later. The result time is {@code leftTime + computeProbeDelay()}.
+     *
+     * @param right all rows of a table, also those before the query's start
+     * @param rightKeys the columns that must equal {@code leftKeys}; they need not belong to {@code primaryKey}
+     */
+    record TemporalJoin(PlanNode left, PlanNode right, JoinType type, List<Integer> leftKeys, List<Integer> rightKeys,
+            TimeColumn leftTime, int rightTimeColumn, List<Integer> primaryKey, @Nullable Expression condition,
+            @Nullable PairLimit limit) implements PlanNode {
+        /** Returns how long after its time a left row and all of its versions have arrived. */
+        public long computeProbeDelay() {
+            return Math.max(leftTime.maxOffset(), 0);
+        }
+
+        @Override
+        public Schema schema() {
+            return type.deriveSchema(left.schema(), right.schema());
+        }
+
+        @Override
+        public List<PlanNode> inputs() {
+            return List.of(left, right);
+        }
+    }
+
+    /**
+     * Joins each row to the rows of a reference table, which is the right side. Result times are kept.
+     *
+     * @param tableSchema the table's columns, optionally followed by {@link #MATCH_FIELD}
+     */
     record ReferenceJoin(
             PlanNode input,
             String table,
             Schema tableSchema,
             JoinType type,
             List<Integer> keys,
-            List<Integer> tableKeys,
-            @Nullable Expression condition)
-            implements PlanNode {
+            List<Integer> tableKeys, @Nullable Expression condition, @Nullable PairLimit limit) implements PlanNode {
+        /** A column that is TRUE in every row of the table, and so is NULL only for an unmatched input row. */
+        public static final Field MATCH_FIELD = new Field("matched", DataType.BOOLEAN);
+
+        public ReferenceJoin(PlanNode input, String table, Schema tableSchema, JoinType type, List<Integer> keys,
+                List<Integer> tableKeys, @Nullable Expression condition) {
+            this(input, table, tableSchema, type, keys, tableKeys, condition, null);
+        }
+
         @Override
         public Schema schema() {
             return type.deriveSchema(input.schema(), tableSchema);

@@ -1,5 +1,6 @@
 package org.australis.engine.plan;
 
+import java.util.stream.Stream;
 import java.util.List;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
@@ -12,14 +13,31 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schema the result's columns, with the user's names
  * @param referenceTables the reference tables that any fragment reads
- * @param startLookback how far before the query's start input can affect the result. It is finite, because a session
+ * @param startLookback how far before the query's start input can affect the result, versions apart. It is finite, because a session
  *     that began before the start is omitted.
  */
 public record QueryPlan(
         Schema schema, List<Scan> scans, List<Stage> stages, List<String> referenceTables, long startLookback) {
-    /** Returns the time from which every step reads its input. Only the output from {@code queryStart} on is the result. */
-    public long computeInputStart(long queryStart) {
-        return Timestamps.subtract(queryStart, startLookback);
+    /**
+     * Returns the time at which a step's input and output begin. A consumer that begins earlier gets no rows from it until
+     * then. Only the output from {@code queryStart} on is the result.
+     */
+    public long computeInputStart(StageInput step, long queryStart) {
+        return readsVersions(step) ? Timestamps.BEGINNING : Timestamps.subtract(queryStart, startLookback);
+    }
+
+    /** Returns whether a step is a stage with a {@link PlanNode.TemporalJoin}, or the scan of that join's right side. */
+    public boolean readsVersions(StageInput step) {
+        return step.scan()
+                ? stages.stream().flatMap(stage -> streamVersionScans(stage, stage.root())).anyMatch(step::equals)
+                : stages.get(step.index()).inputs().stream().anyMatch(input -> input.scan() && readsVersions(input));
+    }
+
+    private static Stream<StageInput> streamVersionScans(Stage stage, PlanNode node) {
+        Stream<StageInput> nested = node.inputs().stream().flatMap(input -> streamVersionScans(stage, input));
+        return node instanceof PlanNode.TemporalJoin join
+                ? Stream.concat(nested, Stream.of(stage.inputs().get(((PlanNode.Input) join.right()).port())))
+                : nested;
     }
 
     /** What scans and stages have in common. */

@@ -1,5 +1,7 @@
 package org.australis.sql.bind;
 
+import org.jspecify.annotations.Nullable;
+import org.australis.sql.logical.Selection;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.JoinConditionType;
@@ -9,6 +11,7 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSnapshot;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
@@ -25,8 +28,14 @@ final class FromBinder {
     private final QueryBinder queries;
     private final SyntaxTree tree;
 
-    FromBinder(QueryBinder queries) {
-        this.queries = queries;
+    private final @Nullable Scope probeScope;
+
+FromBinder(QueryBinder queries) {
+this(queries, null);
+}
+
+/** Creates a binder for the right side of a join. FOR SYSTEM_TIME AS OF can name the columns of {@code probeScope}. */
+FromBinder(QueryBinder queries, @Nullable Scope probeScope) { this.queries = queries; this.probeScope = probeScope;
         tree = queries.tree();
     }
 
@@ -38,111 +47,46 @@ final class FromBinder {
         return bindItem(from);
     }
 
-    private FromItem bindItem(SqlNode node) {
+    FromItem bindItem(SqlNode node) {
         queries.resolver().countOperator(tree.getPosition(node));
         return switch (node.getKind()) {
             case IDENTIFIER -> {
                 SqlIdentifier name = (SqlIdentifier) node;
                 yield FromItem.fromQuery(queries.bindName(name), name.names.getLast());
             }
-            case AS -> bindAlias((SqlCall) node);
-            case JOIN -> bindJoin((SqlJoin) node);
+            case AS -> applyAlias(bindItem(((SqlCall) node).operand(0)), (SqlCall) node);
+            case JOIN -> new JoinBinder(queries, (SqlJoin) node).bindJoin();
             case COLLECTION_TABLE -> new TableFunctionBinder(queries, ((SqlCall) node).operand(0)).bindCall();
-            case LATERAL -> throw tree.createError(node, "LATERAL is not supported; use a join and a ROW_NUMBER top-N");
+            case LATERAL -> throw tree.createError(node, "LATERAL must be the right side of an inner or LEFT join; write stream LEFT JOIN LATERAL (...) ON TRUE");
             case SNAPSHOT ->
-                throw tree.createError(
-                        node, "FOR SYSTEM_TIME AS OF is not supported; use a reference table or an interval join");
+                bindSnapshot((SqlSnapshot) node);
             default -> FromItem.fromQuery(queries.bindQuery(node), "");
         };
     }
 
-    private FromItem bindAlias(SqlCall alias) {
-        FromItem item = bindItem(alias.operand(0));
-        String qualifier = alias.<SqlIdentifier>operand(1).getSimple();
+    FromItem applyAlias(FromItem item, SqlCall alias) {
+        
         List<Scope.Entry> entries = item.scope().listEntries("");
-        Schema schema = queries.renameColumns(
-                new Schema(Lists.map(
-                        entries, entry -> new Field(entry.name(), entry.value().type()))),
-                alias.getOperandList().subList(2, alias.operandCount()));
-        List<Scope.Entry> renamed = Lists.map(
-                Lists.createRange(0, entries.size()),
-                index -> new Scope.Entry(
-                        qualifier,
-                        schema.getField(index).name(),
-                        entries.get(index).value(),
-                        false));
-        return new FromItem(item.relation(), new Scope(renamed, null));
+        Schema schema = new Schema(Lists.map(
+                        entries, entry -> new Field(entry.name(), entry.value().type())));
+        List<Expression> values = Lists.map(entries, Scope.Entry::value);
+ Relation relation = values.equals(item.scope().listColumns()) ? item.relation()
+    : new Relation.Calc(item.relation(), new Selection(List.of(), values));
+ return new FromItem(relation, queries.createAliasScope(schema, alias));
     }
 
-    /** A RIGHT join is a LEFT join of the swapped inputs. Its scope keeps the columns in their written order. */
-    private FromItem bindJoin(SqlJoin join) {
-        JoinType type = translateJoinType(join);
-        boolean isSwapped = join.getJoinType() == org.apache.calcite.sql.JoinType.RIGHT;
-        FromItem writtenLeft = bindItem(join.getLeft());
-        FromItem writtenRight = bindItem(join.getRight());
-        FromItem left = isSwapped ? writtenRight : writtenLeft;
-        FromItem right = isSwapped ? writtenLeft : writtenRight;
-        int leftCount = left.relation().getColumnCount();
-        Scope leftScope = left.scope();
-        Scope rightScope = right.scope()
-                .mapValues(value -> Expressions.replaceColumns(value, column -> {
-                    DataType columnType =
-                            column.type().withNullable(column.type().nullable() || type == JoinType.LEFT);
-                    return new Expression.ColumnReference(column.index() + leftCount, columnType);
-                }));
-        List<Scope.Entry> entries = isSwapped
-                ? Lists.concatenate(rightScope.entries(), leftScope.entries())
-                : Lists.concatenate(leftScope.entries(), rightScope.entries());
-        List<Expression> conjuncts = new ArrayList<>();
-        SqlNode condition = join.getCondition();
-        if (condition != null && join.getConditionType() == JoinConditionType.USING) {
-            entries = bindUsing((SqlNodeList) condition, leftScope, rightScope, entries, conjuncts);
-        } else if (condition != null) {
-            ExpressionBinder binder = new ExpressionBinder(tree, new Scope(entries, null));
-            conjuncts.addAll(Expressions.splitConjuncts(binder.bindCondition(condition)));
-        } else if (type == JoinType.LEFT) {
-            throw tree.createError(join, "an outer join needs ON or USING");
+    private FromItem bindSnapshot(SqlSnapshot snapshot) {
+        SqlNode period = snapshot.getPeriod();
+        FromItem item = new FromBinder(queries).bindItem(snapshot.getTableRef());
+        if (!(item.relation() instanceof Relation.Table table) || table.definition().primaryKey().isEmpty()) {
+            throw tree.createError(snapshot.getTableRef(), "FOR SYSTEM_TIME AS OF needs a table with a PRIMARY KEY; declare one in"
+                    + " CREATE TABLE, name that table here, and put its filters in ON");
         }
-        Relation relation =
-                new Relation.Join(left.relation(), right.relation(), type, conjuncts, tree.getPosition(join));
-        return new FromItem(relation, new Scope(entries, null));
-    }
-
-    /** Adds the equalities to {@code conjuncts}, and returns the entries with one unqualified copy of each column first. */
-    private List<Scope.Entry> bindUsing(
-            SqlNodeList names, Scope left, Scope right, List<Scope.Entry> entries, List<Expression> conjuncts) {
-        List<Scope.Entry> common = new ArrayList<>();
-        for (SqlNode node : names) {
-            String name = ((SqlIdentifier) node).names.getLast();
-            conjuncts.add(tree.getPosition(node).locateErrors(() -> {
-                Scope.Entry entry = left.getEntry("", name);
-                common.add(new Scope.Entry("", entry.name(), entry.value(), false));
-                return FunctionTable.bindCall(
-                        "=", List.of(entry.value(), right.getEntry("", name).value()));
-            }));
+        if (probeScope == null) {
+            throw tree.createError(snapshot.getTableRef(), "FOR SYSTEM_TIME AS OF needs a stream row to take the time from; write"
+                    + " stream [LEFT] JOIN table FOR SYSTEM_TIME AS OF stream.ts");
         }
-        Scope commonScope = new Scope(common, null);
-        return Lists.concatenate(
-                common,
-                Lists.map(
-                        entries,
-                        entry -> commonScope.findEntry("", entry.name()) == null
-                                ? entry
-                                : new Scope.Entry(entry.qualifier(), entry.name(), entry.value(), true)));
-    }
-
-    private JoinType translateJoinType(SqlJoin join) {
-        if (join.isNatural()) {
-            throw tree.createError(join, "NATURAL JOIN is not supported; write the condition with ON or USING");
-        }
-        return switch (join.getJoinType()) {
-            case INNER, CROSS, COMMA -> JoinType.INNER;
-            case LEFT, RIGHT -> JoinType.LEFT;
-            default ->
-                throw tree.createError(
-                        join,
-                        join.getJoinType()
-                                + " JOIN is not supported; combine a LEFT JOIN and NOT EXISTS with UNION ALL");
-        };
+        Expression time = new ExpressionBinder(tree, probeScope).bindExpression(period);
+        return new FromItem(new Relation.Snapshot(table.definition(), time, tree.getPosition(period)), item.scope());
     }
 }

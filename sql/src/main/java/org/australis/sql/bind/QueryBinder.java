@@ -64,8 +64,13 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
         return commonTable != null ? commonTable.get() : resolver.resolveName(name, tree.getPosition(identifier));
     }
 
-    /** Applies a column list, as in {@code t (a, b)}. */
-    Schema renameColumns(Schema schema, List<SqlNode> names) {
+    /** Returns the names that {@code AS t} or {@code AS t (a, b)} gives to the columns of {@code schema}. */
+ Scope createAliasScope(Schema schema, SqlCall alias) {
+   return Scope.fromSchema(alias.<SqlIdentifier>operand(1).getSimple(), renameColumns(schema, alias.getOperandList().subList(2, alias.operandCount())));
+ }
+
+ /** Applies a column list, as in {@code t (a, b)}. */
+ private Schema renameColumns(Schema schema, List<SqlNode> names) {
         if (names.isEmpty()) {
             return schema;
         }

@@ -24,6 +24,13 @@ final class WhereBinder {
     /** A conjunct that tests a subquery. */
     private record SubqueryTest(SqlCall call, boolean isNegated) {}
 
+    /**
+     * A correlated subquery as the right side of a join. Its expressions are over the outer columns and then its own.
+     *
+     * @param from the rows that satisfy its own subquery tests
+     */
+    record Subquery(FromItem from, Scope scope, List<Expression> conjuncts, List<SelectItem> items) {}
+
     WhereBinder(QueryBinder queries) {
         this.queries = queries;
         tree = queries.tree();
@@ -36,11 +43,31 @@ final class WhereBinder {
         if (conjuncts.isEmpty()) {
             return relation;
         }
-        List<Expression> values = Lists.map(from.scope().entries(), Scope.Entry::value);
-        List<Expression> columns =
-                List.copyOf(Expressions.collectColumns(values).values());
-        return new Relation.Calc(relation, new Selection(conjuncts, columns));
+        
+        return new Relation.Calc(relation, new Selection(conjuncts, from.scope().listColumns()));
     }
+
+    /** Binds a subquery that can name the columns of {@code outer}. {@code clause} is for error messages. */
+ Subquery bindSubquery(FromItem outer, SqlNode query, String clause) {
+        if (!(query instanceof SqlSelect select)
+                || select.getGroup() != null
+                || select.getHaving() != null
+                || select.getQualify() != null) {
+            throw tree.createError(
+                    query,
+                    "a subquery in " + clause + " must be a plain SELECT ... FROM ... WHERE; move grouping, ordering and set"
+                            + " operations into its FROM clause");
+        }
+        FromItem inner = new FromBinder(queries, outer.scope()).bindFromClause(select);
+        int outerCount = outer.relation().getColumnCount();
+        Scope scope = inner.scope()
+                .mapValues(value -> Expressions.shiftColumns(value, outerCount))
+                .withOuter(outer.scope());
+        List<Expression> conjuncts = bindScalarConjuncts(select, scope);
+        // Binding the items refuses aggregates, with which the subquery would always have a row.
+        List<SelectItem> items = SelectItem.bindItems(tree, select, scope, new ExpressionBinder(tree, scope));
+return new Subquery(new FromItem(applySubqueryTests(select, inner), inner.scope()), scope, conjuncts, items);
+}
 
     private List<Expression> bindScalarConjuncts(SqlSelect select, Scope scope) {
         ExpressionBinder binder = new ExpressionBinder(tree, scope);
@@ -68,26 +95,12 @@ final class WhereBinder {
             throw tree.createError(call, "NOT IN with a subquery is not supported; use NOT EXISTS");
         }
         SqlNode query = call.getOperandList().getLast();
-        if (!(query instanceof SqlSelect select)
-                || select.getGroup() != null
-                || select.getHaving() != null
-                || select.getQualify() != null) {
-            throw tree.createError(
-                    query,
-                    "a subquery in WHERE must be a plain SELECT ... FROM ... WHERE; move grouping, ordering and set"
-                            + " operations into its FROM clause");
-        }
-        FromItem inner = new FromBinder(queries).bindFromClause(select);
-        int outerCount = outer.relation().getColumnCount();
-        Scope scope = inner.scope()
-                .mapValues(value -> Expressions.shiftColumns(value, outerCount))
-                .withOuter(outer.scope());
-        List<Expression> conjuncts = new ArrayList<>(bindScalarConjuncts(select, scope));
-        // Binding the items refuses aggregates, with which the subquery would always have a row.
-        List<SelectItem> items = SelectItem.bindItems(tree, select, scope, new ExpressionBinder(tree, scope));
+Subquery subquery = bindSubquery(outer, query, "WHERE");
+List<Expression> conjuncts = new ArrayList<>(subquery.conjuncts());
+List<SelectItem> items = subquery.items();
         if (!isExists) {
             if (items.size() != 1) {
-                throw tree.createError(select, "the subquery of IN must have one column, but has " + items.size());
+                throw tree.createError(query, "the subquery of IN must have one column, but has " + items.size());
             }
             Expression value = new ExpressionBinder(tree, outer.scope()).bindExpression(call.operand(0));
             conjuncts.add(tree.getPosition(call)
@@ -96,7 +109,7 @@ final class WhereBinder {
         }
         JoinType type = test.isNegated() ? JoinType.ANTI : JoinType.SEMI;
         return new Relation.Join(
-                outer.relation(), applySubqueryTests(select, inner), type, conjuncts, tree.getPosition(call));
+                outer.relation(), subquery.from().relation(), type, conjuncts, tree.getPosition(call));
     }
 
     private static List<SqlNode> listConjuncts(SqlSelect select) {

@@ -1,5 +1,6 @@
 package org.australis.sql.explain;
 
+import org.australis.engine.plan.PairLimit;
 import static org.australis.core.value.Durations.formatDuration;
 import static org.australis.sql.explain.ExpressionFormatter.formatExpression;
 
@@ -96,9 +97,15 @@ final class OperatorFormatter {
                 addCalls(over.calls());
             }
             case PlanNode.IntervalJoin join -> addIntervalJoin(join);
-            case PlanNode.ReferenceJoin join -> {
+            case PlanNode.TemporalJoin join -> {
+ attributes.add(join.type().name());
+ addAttribute("as of", input.getField(join.leftTime().index()).name());
+ addAttribute("primary key", formatColumns(join.right().schema(), join.primaryKey()));
+ addJoinCondition(input, join.leftKeys(), join.right().schema(), join.rightKeys(), join.condition(), join.limit());
+ }
+ case PlanNode.ReferenceJoin join -> {
                 attributes.add(join.type() + " " + join.table());
-                addJoinCondition(input, join.keys(), join.tableSchema(), join.tableKeys(), join.condition());
+                addJoinCondition(input, join.keys(), join.tableSchema(), join.tableKeys(), join.condition(), join.limit());
             }
         }
     }
@@ -111,7 +118,7 @@ final class OperatorFormatter {
                 "right." + right.getField(join.rightTime().index()).name() + " - left."
                         + left.getField(join.leftTime().index()).name(),
                 "[" + formatDuration(join.lower()) + ", " + formatDuration(join.upper()) + "]");
-        addJoinCondition(left, join.leftKeys(), right, join.rightKeys(), join.condition());
+        addJoinCondition(left, join.leftKeys(), right, join.rightKeys(), join.condition(), join.limit());
     }
 
     private void addJoinCondition(
@@ -119,10 +126,15 @@ final class OperatorFormatter {
             List<Integer> leftKeys,
             Schema right,
             List<Integer> rightKeys,
-            @Nullable Expression condition) {
+            @Nullable Expression condition, @Nullable PairLimit limit) {
         addAttribute("left keys", formatColumns(left, leftKeys));
         addAttribute("right keys", formatColumns(right, rightKeys));
-        addCondition("on", condition, new Schema(qualifyFields("left.", left)).append(qualifyFields("right.", right)));
+        Schema pair = new Schema(qualifyFields("left.", left)).append(qualifyFields("right.", right));
+ addCondition("on", condition, pair);
+ if (limit != null) {
+ addList("order", limit.order(), term -> formatExpression(term.value(), pair) + formatDirection(term.descending(), term.nullsFirst()));
+ addAttribute("limit", String.valueOf(limit.count()));
+ }
     }
 
     private static List<Field> qualifyFields(String prefix, Schema schema) {
@@ -146,9 +158,12 @@ final class OperatorFormatter {
 
     private static String formatSortKey(Schema input, SortKey key) {
         return input.getField(key.column()).name()
-                + (key.descending() ? " DESC" : "")
-                + (key.nullsFirst() ? " NULLS FIRST" : "");
-    }
+                + formatDirection(key.descending(), key.nullsFirst());
+ }
+
+ private static String formatDirection(boolean descending, boolean nullsFirst) {
+ return (descending ? " DESC" : "") + (nullsFirst ? " NULLS FIRST" : "");
+ }
 
     private void addWindow(Schema input, int timeColumn, long slide, long size, boolean cumulative) {
         addAttribute("time", input.getField(timeColumn).name());

@@ -1,5 +1,6 @@
 package org.australis.sql.logical;
 
+import org.australis.engine.plan.PairLimit;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.australis.core.schema.TableDefinition;
@@ -118,9 +119,46 @@ public sealed interface Relation {
         }
     }
 
-    /** A join. In {@code conjuncts}, the right input's columns follow the left input's. */
-    record Join(Relation left, Relation right, JoinType type, List<Expression> conjuncts, Position position)
-            implements Relation {
+    /**
+     * The versions of a table that are current at {@code time}. It is only ever the right input of a join.
+     *
+     * @param time an expression over the left input of that join
+     */
+    record Snapshot(TableDefinition definition, Expression time, Position position) implements Relation {
+        @Override
+        public int getColumnCount() {
+            return definition.schema().size();
+        }
+    }
+
+    /** A join. In {@code conjuncts} and {@code limit}, the right input's columns follow the left input's. */
+    record Join(Relation left, Relation right, JoinType type, List<Expression> conjuncts, @Nullable PairLimit limit, Position position) implements Relation {
+        public Join(Relation left, Relation right, JoinType type, List<Expression> conjuncts, Position position) {
+            this(left, right, type, conjuncts, null, position);
+        }
+
+        public List<Expression> listOrderValues() {
+            return limit == null ? List.of() : Lists.map(limit.order(), PairLimit.Term::value);
+        }
+
+        /** Returns the limit with {@code mapper} applied to its terms. */
+        public @Nullable PairLimit mapLimit(UnaryOperator<Expression> mapper) {
+            return limit == null ? null : new PairLimit(Lists.map(limit.order(),
+                term -> new PairLimit.Term(mapper.apply(term.value()), term.descending(), term.nullsFirst())), limit.count());
+        }
+
+        /** Restates an expression over the columns of both inputs for the result of {@link #swapInputs}. */
+        public Expression swapColumns(Expression expression) {
+            int leftCount = left.getColumnCount();
+            int rightCount = right.getColumnCount();
+            return Expressions.mapColumnIndexes(expression, index -> index < leftCount ? index + rightCount : index - leftCount);
+        }
+
+        /** Returns a join of the exchanged inputs with the same condition and no limit. */
+        public Join swapInputs(JoinType newType) {
+            return new Join(/* left= */ right, /* right= */ left, newType, Lists.map(conjuncts, this::swapColumns), position);
+        }
+
         @Override
         public int getColumnCount() {
             boolean returnsRight = type == JoinType.INNER || type == JoinType.LEFT;

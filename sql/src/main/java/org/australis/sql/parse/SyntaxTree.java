@@ -58,7 +58,12 @@ public final class SyntaxTree {
         return getToken(node.getParserPosition()).position();
     }
 
-    public AustralisException createError(SqlNode node, String cause) {
+    /** Returns whether the source token at the position of {@code node} is {@code keyword}. */
+ public boolean beginsWith(SqlNode node, String keyword) {
+   return getToken(node.getParserPosition()).matches(keyword);
+ }
+
+ public AustralisException createError(SqlNode node, String cause) {
         return getPosition(node).createError(cause);
     }
 

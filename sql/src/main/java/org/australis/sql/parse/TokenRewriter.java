@@ -22,6 +22,7 @@ import org.australis.sql.syntax.TypeParser;
  *   <li>An interval literal becomes {@code INTERVAL 'nanoseconds' SECOND}.
  *   <li>The type of a CAST becomes a quoted identifier that {@link TypeParser} reads back.
  *   <li>A word that Calcite reserves but the supported grammar does not need, such as dec, time or value, is quoted.
+ *   <li>{@code [LEFT] SEMI JOIN} and {@code [LEFT] ANTI JOIN} become a LEFT JOIN whose source token is SEMI or ANTI.
  * </ul>
  */
 final class TokenRewriter {
@@ -100,6 +101,16 @@ final class TokenRewriter {
     }
 
     private void rewriteWord(Token token) {
+ if (cursor.peekToken().matches("JOIN") && !previousWord.equals(".") && !previousWord.equals("AS")) {
+   if (token.matches("ASOF")) {
+     throw token.position().createError("ASOF JOIN is not supported; use FOR SYSTEM_TIME AS OF, or JOIN LATERAL (... ORDER BY ts DESC LIMIT 1)");
+   }
+   if (token.matches("SEMI") || token.matches("ANTI")) {
+     cursor.expectToken("JOIN");
+     appendLine(token, previousWord.equals("LEFT") ? "JOIN" : "LEFT JOIN");
+     return;
+   }
+ }
         if (previousWord.equals(".") || needsQuotes(token)) {
             appendLine(token, quoteText(token.text(), "\""));
             return;

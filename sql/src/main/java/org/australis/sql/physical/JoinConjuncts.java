@@ -30,7 +30,7 @@ record JoinConjuncts(
             if (Expressions.referencesOnly(filter, index -> index < leftCount)) {
                 left.add(filter);
             } else {
-                (join.type() == JoinType.INNER ? pairConjuncts : above).add(filter);
+                (join.type() == JoinType.INNER && join.limit() == null ? pairConjuncts : above).add(filter);
             }
         }
         for (Expression conjunct : pairConjuncts) {

@@ -30,38 +30,30 @@ final class JoinPlanner {
     }
 
     PlanNode planJoin(Relation.Join join, Selection request) {
-        if (isReferenceTable(join.left()) && !isReferenceTable(join.right())) {
+        if (isLookupTable(join.left()) && !isLookupTable(join.right())) {
             return planSwappedJoin(join, request);
         }
         JoinConjuncts conjuncts = JoinConjuncts.classifyConjuncts(join, request.conjuncts());
         Selection output = new Selection(conjuncts.above(), request.projections());
-        return isReferenceTable(join.right())
-                ? new ReferenceJoinPlanner(planner).planJoin(join, conjuncts, output)
+        return isLookupTable(join.right()) ? new LookupJoinPlanner(planner).planJoin(join, conjuncts, output)
                 : planIntervalJoin(join, conjuncts, output);
     }
 
-    private static boolean isReferenceTable(Relation relation) {
+    /** Returns whether a relation selects from a reference table or from a snapshot of a versioned table. */
+ static boolean isLookupTable(Relation relation) {
         return relation instanceof Relation.Calc calc
-                ? isReferenceTable(calc.input())
-                : relation instanceof Relation.Table table && table.definition().reference();
+                ? isLookupTable(calc.input()) : relation instanceof Relation.Snapshot || (relation instanceof Relation.Table table && table.definition().reference());
     }
 
     private PlanNode planSwappedJoin(Relation.Join join, Selection request) {
-        if (join.type() != JoinType.INNER) {
+        if (join.type() != JoinType.INNER || join.limit() != null) {
             throw join.position()
                     .createError(
-                            "a reference table cannot be the outer side of a join or of EXISTS, because its unmatched"
+                            "a reference table cannot be the outer side of a join, of LATERAL or of EXISTS, because its unmatched"
                                     + " rows are never known; put the stream on that side");
         }
-        int leftCount = join.left().getColumnCount();
-        int rightCount = join.right().getColumnCount();
-        UnaryOperator<Expression> swap = expression -> Expressions.mapColumnIndexes(
-                expression, index -> index < leftCount ? index + rightCount : index - leftCount);
-        return planJoin(
-                new Relation.Join(
-                        join.right(), join.left(), join.type(), Lists.map(join.conjuncts(), swap), join.position()),
-                request.mapExpressions(swap));
-    }
+return planJoin(join.swapInputs(JoinType.INNER), request.mapExpressions(join::swapColumns));
+}
 
     private PlanNode planIntervalJoin(Relation.Join join, JoinConjuncts conjuncts, Selection output) {
         int leftCount = join.left().getColumnCount();
@@ -80,7 +72,7 @@ final class JoinPlanner {
                 residual.add(conjunct);
             }
         }
-        List<Expression> later = Lists.concatenate(residual, output.listExpressions());
+        List<Expression> later = Lists.concatenate(residual, Lists.concatenate(join.listOrderValues(), output.listExpressions()));
         InputColumns leftColumns = new InputColumns(
                 leftCount,
                 later,
@@ -122,7 +114,7 @@ final class JoinPlanner {
                 planner.requireTimeColumn(inputs.getLast(), interval.rightColumn(), "a join", join.position()),
                 interval.lower(),
                 interval.upper(),
-                Expressions.combineConjuncts(Lists.map(residual, remap)));
+                Expressions.combineConjuncts(Lists.map(residual, remap)), join.mapLimit(remap));
         return applySelection(node, output.mapExpressions(remap));
     }
 

@@ -54,6 +54,7 @@ public final class OperatorPlanner {
             case Relation.OrderedOver over -> new OrderedOverPlanner(this).planOver(over, request);
             case Relation.Aggregate aggregate -> new AggregatePlanner(this).planAggregate(aggregate, request);
             case Relation.Join join -> new JoinPlanner(this).planJoin(join, request);
+ case Relation.Snapshot snapshot -> throw new IllegalArgumentException(snapshot + " is not the right input of a join");
         };
     }
 
@@ -64,7 +65,11 @@ public final class OperatorPlanner {
                 : new Relation.Calc(relation, selection);
     }
 
-    void addReferenceTable(String name) {
+    PlanNode addInput(TableDefinition table) {
+ return new PlanNode.Input(Lists.addIfAbsent(tables, table), table.schema());
+ }
+
+ void addReferenceTable(String name) {
         Lists.addIfAbsent(referenceTables, name);
     }
 
@@ -145,7 +150,7 @@ public final class OperatorPlanner {
             throw queryPosition.createError("reference table '" + table.name() + "' has no event time; it can only be"
                     + " filtered, projected and joined to a stream table, and not as the outer side of the join");
         }
-        return applySelection(new PlanNode.Input(Lists.addIfAbsent(tables, table), table.schema()), request);
+        return applySelection(addInput(table), request);
     }
 
     private PlanNode planUnion(Relation.Union union, Selection request) {

@@ -89,8 +89,9 @@ final class PlanNodes {
                         join.leftTime(),
                         join.rightTime(),
                         join.lower(),
-                        join.upper(),
-                        join.condition());
+                        join.upper(), join.condition(), join.limit());
+ case PlanNode.TemporalJoin join -> new PlanNode.TemporalJoin(input, inputs.getLast(), join.type(), join.leftKeys(), join.rightKeys(),
+  join.leftTime(), join.rightTimeColumn(), join.primaryKey(), join.condition(), join.limit());
             case PlanNode.ReferenceJoin join ->
                 new PlanNode.ReferenceJoin(
                         input,
@@ -99,7 +100,7 @@ final class PlanNodes {
                         join.type(),
                         join.keys(),
                         join.tableKeys(),
-                        join.condition());
+                        join.condition(), join.limit());
         };
     }
 

@@ -64,7 +64,9 @@ final class StartPlanner {
             when window.omitsEarlyWindows() -> computeColumnLookback(window.input(), window.timeColumn(), 0);
             case PlanNode.WindowAggregate window
             when window.omitsEarlyWindows() -> computeColumnLookback(window.input(), window.timeColumn(), 0);
-            default -> Timestamps.add(outputLookback, times.computeLookback(node));
+            case PlanNode.TemporalJoin join -> Timestamps.add(outputLookback,
+ computeColumnLookback(join.left(), join.leftTime().index(), join.computeProbeDelay()));
+ default -> Timestamps.add(outputLookback, times.computeLookback(node));
         };
         return node.inputs().stream()
                 .mapToLong(input -> computeInputLookback(input, lookback))
@@ -108,10 +110,10 @@ final class StartPlanner {
                         key -> calc.projections().get(key) instanceof Expression.ColumnReference column
                                 ? column.index()
                                 : NO_COLUMN);
-            case PlanNode.IntervalJoin _, PlanNode.ReferenceJoin _
+            case PlanNode.IntervalJoin _, PlanNode.ReferenceJoin _, PlanNode.TemporalJoin _
             when port == 0 -> mapKeys(keys, key -> key < leftCount ? key : NO_COLUMN);
             case PlanNode.IntervalJoin join
-            when join.type() == JoinType.INNER -> mapKeys(keys, key -> key >= leftCount ? key - leftCount : NO_COLUMN);
+            when join.type() == JoinType.INNER && join.limit() == null -> mapKeys(keys, key -> key >= leftCount ? key - leftCount : NO_COLUMN);
             case PlanNode.OrderedOver over -> restrictKeys(over.keys(), keys);
             case PlanNode.TopN topN -> restrictKeys(topN.keys(), keys);
             case PlanNode.Over over ->

@@ -1,5 +1,7 @@
 package org.australis.sql.statement;
 
+import org.australis.sql.logical.Lists;
+import org.australis.core.time.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +33,8 @@ final class TableParser {
     private TableParser() {}
 
     static TableDefinition parseDefinition(TokenCursor cursor, Position position, String name, boolean reference) {
-        Schema schema = parseColumns(cursor);
+        PrimaryKeyClause keyClause = new PrimaryKeyClause();
+Schema schema = parseColumns(cursor, keyClause);
         OptionList options = OptionList.parseOptions(cursor, reference ? LAYOUT_OPTIONS : STREAM_TABLE_OPTIONS);
         Map<String, String> remainingOptions = new TreeMap<>();
         for (String option : STREAM_TABLE_OPTIONS) {
@@ -41,25 +44,37 @@ final class TableParser {
             }
         }
         if (reference) {
+ keyClause.requireAbsent("a reference table has no versions; remove the PRIMARY KEY, or use CREATE TABLE with a time column");
             return new TableDefinition(name, schema, true, -1, -1, -1, remainingOptions);
         }
-        options.getRetention();
+        if (options.getRetention() != Timestamps.END) {
+ keyClause.requireAbsent("a table with a PRIMARY KEY keeps every row, because a version of any age can be current;"
+   + " remove the retention option");
+ }
         int timeColumn = findColumn(schema, options, "time_column", List.of(DataType.Kind.TIMESTAMP));
         timeColumn = timeColumn >= 0 ? timeColumn : findOnlyTimestampColumn(schema, position);
         int streamColumn = findColumn(schema, options, "stream_column", NAME_KINDS);
         int siteColumn = findColumn(schema, options, "site_column", NAME_KINDS);
         List<Field> fields = new ArrayList<>(schema.fields());
-        Field timeField = fields.get(timeColumn);
-        fields.set(timeColumn, new Field(timeField.name(), timeField.type().withNullable(false)));
+        List<Integer> primaryKey = keyClause.resolveColumns(schema, timeColumn);
+ for (int column : Lists.concatenate(primaryKey, List.of(timeColumn))) {
+   fields.set(column, new Field(fields.get(column).name(), schema.getType(column).withNullable(false)));
+ }
+ if (!primaryKey.isEmpty()) {
+   remainingOptions.put("retention", "unlimited");
+ }
         return new TableDefinition(
-                name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions);
+                name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions, primaryKey);
     }
 
-    private static Schema parseColumns(TokenCursor cursor) {
+    private static Schema parseColumns(TokenCursor cursor, PrimaryKeyClause keyClause) {
         Schema schema = Schema.of();
         cursor.expectToken("(");
         do {
-            Token name = cursor.readIdentifier("a column name");
+            if (keyClause.acceptTableConstraint(cursor)) {
+continue;
+}
+Token name = cursor.readIdentifier("a column name");
             if (schema.indexOf(name.text()) >= 0) {
                 throw name.position().createError("column " + name.formatForMessage() + " is declared twice");
             }
@@ -70,7 +85,9 @@ final class TableParser {
                                 "a table has at most " + MAX_COLUMN_COUNT + " columns");
             }
             DataType type = TypeParser.parseColumnType(cursor);
-            boolean nullable = cursor.acceptTokens("NULL") || !cursor.acceptTokens("NOT", "NULL");
+            keyClause.acceptColumnConstraint(cursor, name);
+boolean nullable = cursor.acceptTokens("NULL") || !cursor.acceptTokens("NOT", "NULL");
+keyClause.acceptColumnConstraint(cursor, name);
             schema = schema.append(List.of(new Field(name.text(), type.withNullable(nullable))));
         } while (cursor.acceptTokens(","));
         if (!cursor.acceptTokens(")")) {

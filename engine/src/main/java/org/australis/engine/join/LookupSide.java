@@ -1,0 +1,29 @@
+package org.australis.engine.join;
+
+import org.australis.core.wire.WireWriter;
+import org.australis.core.batch.Batch;
+import java.util.function.Consumer;
+import org.australis.core.wire.WireReader;
+import java.util.List;
+
+/** The right input of a {@link LookupJoinOperator}. */
+interface LookupSide {
+    /** Right rows, and the bounds of their time minus that of a left row with which they can pair. */
+    record Part(Chunk chunk, TimeRange range) {}
+
+    void addPendingRows(Batch batch);
+
+    /**
+     * Passes to {@code lookup} the partners of the left rows whose times are from the previous limit up to
+     * {@code timeLimit}, and then drops what no later left row needs.
+     */
+    void advance(long timeLimit, Consumer<List<Part>> lookup);
+
+    LookupSide fork();
+
+    void writeState(WireWriter writer);
+
+    void readState(WireReader reader);
+
+    long estimateBytes();
+}
