@@ -16,6 +16,7 @@ import org.australis.connectors.ingest.Ingest;
 import org.australis.connectors.ingest.IngestOptions;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.RejectionLog;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,6 +67,13 @@ final class IngestCommand implements Callable<Integer> {
 
     @Option(names = "--close", description = "Close the streams at the end, for good.")
     boolean close;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TS",
+            converter = TimestampConverter.class,
+            description = "At the end, declare that the streams have no further row before TS.")
+    long until = Timestamps.BEGINNING;
 
     @Option(
             names = "--spool",
@@ -119,6 +127,7 @@ final class IngestCommand implements Callable<Integer> {
         requireUsage(
                 paths.size() == 1 || !(follow || readsStandardInput), "--follow and standard input take no other file");
         requireUsage(!(follow && close), "--follow never reaches the end at which --close applies");
+        requireUsage(until == Timestamps.BEGINNING || !(follow || close), "--until excludes --follow and --close");
         requireUsage(!noSpool || spoolDirectory == null, "--spool and --no-spool exclude each other");
         requireUsage(speed == null || (speed > 0 && Double.isFinite(speed)), "--speed must be a positive number");
         List<Input> inputs = follow && !readsStandardInput
@@ -130,7 +139,7 @@ final class IngestCommand implements Callable<Integer> {
                 follow || readsStandardInput,
                 maxDisorder.toNanos(),
                 Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
-                close,
+                close ? Timestamps.END : until,
                 noSpool ? null : Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")));
         PrintWriter messages = spec.commandLine().getErr();
         try (AustralisClient client = cluster.connect("source");

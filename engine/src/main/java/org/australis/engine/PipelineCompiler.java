@@ -1,6 +1,5 @@
 package org.australis.engine;
 
-import org.australis.engine.join.LookupJoinOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +14,7 @@ import org.australis.engine.aggregate.OrderedOverOperator;
 import org.australis.engine.aggregate.OverOperator;
 import org.australis.engine.aggregate.WindowAggregateOperator;
 import org.australis.engine.join.IntervalJoinOperator;
+import org.australis.engine.join.LookupJoinOperator;
 import org.australis.engine.join.ReferenceJoinOperator;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
@@ -101,8 +101,8 @@ public final class PipelineCompiler {
             case PlanNode.TopN topN -> () -> new TopNOperator(topN);
             case PlanNode.Over over -> () -> new OverOperator(over);
             case PlanNode.IntervalJoin join ->
- join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
- case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);
+                join.limit() == null ? IntervalJoinOperator.compile(join) : LookupJoinOperator.compile(join);
+            case PlanNode.TemporalJoin join -> LookupJoinOperator.compile(join);
             case PlanNode.ReferenceJoin join -> ReferenceJoinOperator.compile(join, getReferenceTable(join.table()));
         };
     }

@@ -18,6 +18,7 @@ import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.OrderedCall;
+import org.australis.engine.plan.PairLimit;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.Ranking;
 import org.australis.engine.plan.RowFrame;
@@ -79,6 +80,27 @@ class OperatorCoverageTest {
         nodes.add(new PlanNode.OrderedOver(INPUT, TIME, TIME_KEYS, ORDER, partitionCalls));
         nodes.add(new PlanNode.IntervalJoin(INPUT, SECOND_INPUT, JoinType.LEFT, KEYS, KEYS, TIME, TIME, -1, 1, null));
         nodes.add(new PlanNode.ReferenceJoin(INPUT, "r", RandomRows.SCHEMA, JoinType.LEFT, KEYS, KEYS, null));
+        PairLimit limit = new PairLimit(
+                List.of(new PairLimit.Term(
+                        new Expression.ColumnReference(
+                                RandomRows.SCHEMA.size() + RandomRows.DOUBLE, DataType.DOUBLE.withNullable(true)),
+                        true,
+                        false)),
+                2);
+        nodes.add(new PlanNode.IntervalJoin(
+                INPUT, SECOND_INPUT, JoinType.LEFT, KEYS, KEYS, TIME, TIME, -9, 9, null, limit));
+        nodes.add(new PlanNode.ReferenceJoin(INPUT, "r", RandomRows.SCHEMA, JoinType.LEFT, KEYS, KEYS, null, limit));
+        nodes.add(new PlanNode.TemporalJoin(
+                INPUT,
+                SECOND_INPUT,
+                JoinType.LEFT,
+                KEYS,
+                KEYS,
+                TIME,
+                RandomRows.TIME,
+                List.of(RandomRows.MEASUREMENT),
+                null,
+                limit));
         return nodes;
     }
 

@@ -1,8 +1,8 @@
 package org.australis.sql;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
@@ -21,14 +21,16 @@ import org.australis.engine.plan.QueryPlan;
 public final class LocalQuery {
     private final QueryPlan plan;
     private final long start;
-private final long[] scanStarts;
+    private final long[] scanStarts;
     private final List<Pipeline> scans = new ArrayList<>();
     private final List<List<Pipeline>> partitionsByStage = new ArrayList<>();
 
     public LocalQuery(QueryPlan plan, PipelineOptions options) {
         this.plan = plan;
         start = options.queryStart();
- scanStarts = IntStream.range(0, plan.scans().size()).mapToLong(scan -> plan.computeInputStart(new QueryPlan.StageInput(true, scan), options.queryStart())).toArray();
+        scanStarts = IntStream.range(0, plan.scans().size())
+                .mapToLong(scan -> plan.computeInputStart(new QueryPlan.StageInput(true, scan), options.queryStart()))
+                .toArray();
         for (QueryPlan.Scan scan : plan.scans()) {
             scans.add(PipelineCompiler.compile(scan.root(), options).create());
         }
@@ -45,11 +47,11 @@ private final long[] scanStarts;
      * one. Rows before {@link QueryPlan#computeInputStart}, and rows of a table that the query does not read, are ignored.
      */
     public void accept(String table, Batch batch) {
-        
-        for (int index = 0; index < scans.size() ; index++) {
+
+        for (int index = 0; index < scans.size(); index++) {
             if (plan.scans().get(index).table().equals(table)) {
                 long from = scanStarts[index];
-scans.get(index).accept(0, from == Timestamps.BEGINNING ? batch : batch.slice(from, Timestamps.END));
+                scans.get(index).accept(0, from == Timestamps.BEGINNING ? batch : batch.slice(from, Timestamps.END));
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.australis.sql;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -12,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -30,6 +31,13 @@ final class DuckDbOracle implements AutoCloseable {
             Pattern.compile("TABLE\\((TUMBLE|HOP|CUMULATE|SESSION|THROTTLE)\\(TABLE (\\w+)"
                     + "(?: PARTITION BY \\(?([\\w, ]+?)\\)?)?, DESCRIPTOR\\((\\w+)\\), ([^,)]+)(?:, ([^,)]+))?\\)\\)");
 
+    private static final Pattern SNAPSHOT = Pattern.compile("\\bc FOR SYSTEM_TIME AS OF (.+?) AS (\\w+)\\s+(ON|WHERE)");
+    private static final String VERSION_TABLE = """
+            CREATE TABLE c_versions AS
+            SELECT *, lead(ts, 1, TIMESTAMP 'infinity')
+                      OVER (PARTITION BY k, band ORDER BY ts, x NULLS LAST, tag NULLS LAST) AS valid_to FROM c""";
+    private static final MathContext COMPARED_DIGITS = new MathContext(11);
+
     private final Connection connection;
 
     DuckDbOracle(Map<String, Batch> rowsByTable) throws SQLException {
@@ -41,19 +49,27 @@ final class DuckDbOracle implements AutoCloseable {
         connection = DriverManager.getConnection("jdbc:duckdb:", settings);
         try (Statement statement = connection.createStatement()) {
             statement.execute("SET integer_division = true");
-            statement.execute(TestTables.DEFINITIONS.replace("REFERENCE ", "").replaceAll("WITH \\(.*\\)", ""));
+            statement.execute(TestTables.DEFINITIONS
+                    .replace("REFERENCE ", "")
+                    .replace(", PRIMARY KEY (k, band)", "")
+                    .replaceAll("WITH \\(.*\\)", ""));
         }
         for (TableDefinition table : TestTables.CATALOG.listTables()) {
             insertRows(table, rowsByTable.get(table.name()));
+        }
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(VERSION_TABLE);
         }
     }
 
     /** Returns the sorted rows in the form of {@link #formatRows}. */
     List<String> evaluateQuery(String select) throws SQLException {
+        String withVersions =
+                SNAPSHOT.matcher(select).replaceAll("c_versions AS $2 $3 $2.ts <= $1 AND $1 < $2.valid_to AND");
         List<String> rows = new ArrayList<>();
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(
-                        WINDOW_FUNCTION.matcher(select).replaceAll(DuckDbOracle::expandWindow))) {
+                        WINDOW_FUNCTION.matcher(withVersions).replaceAll(DuckDbOracle::expandWindow))) {
             while (result.next()) {
                 List<String> values = new ArrayList<>();
                 for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
@@ -90,10 +106,16 @@ final class DuckDbOracle implements AutoCloseable {
             case null -> "NULL";
             case List<?> elements ->
                 elements.stream().map(DuckDbOracle::formatValue).toList().toString();
-            case Number number -> String.format(Locale.ROOT, "%.11g", number.doubleValue() + 0.0);
+            case Number number -> String.valueOf(roundNumber(number.doubleValue()));
             case LocalDateTime time -> time.toInstant(ZoneOffset.UTC).toString();
             default -> value.toString();
         };
+    }
+
+    private static double roundNumber(double value) {
+        return Double.isFinite(value)
+                ? BigDecimal.valueOf(value).round(COMPARED_DIGITS).doubleValue()
+                : value;
     }
 
     private static String expandWindow(MatchResult call) {

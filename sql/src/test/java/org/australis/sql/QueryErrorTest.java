@@ -71,7 +71,7 @@ class QueryErrorTest {
             SELECT a.k FROM a ^JOIN b ON a.ts < b.ts ==> no lower and upper time bound
             SELECT a.k FROM a ^JOIN b ON a.ts = b.ts OR a.k = b.k ==> no lower and upper time bound
             SELECT a.k FROM a ^JOIN b ON a.ts < b.ts AND b.ts < a.ts ==> no pair of rows
-            SELECT a.k FROM a FULL ^JOIN b ON a.ts = b.ts ==> FULL JOIN is not supported
+            SELECT a.k FROM a FULL ^JOIN r ON a.k = r.k ==> cannot be the outer side
             SELECT k FROM a WHERE NOT ^EXISTS (SELECT 1 FROM b WHERE b.k = a.k) ==> no lower and upper time bound
             SELECT k FROM a WHERE EXISTS (SELECT ^COUNT(*) FROM r) ==> not allowed here
             SELECT k FROM a WHERE k = 1 OR ^EXISTS (SELECT 1 FROM r) ==> a subquery is supported only

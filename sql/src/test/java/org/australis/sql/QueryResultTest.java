@@ -30,7 +30,9 @@ class QueryResultTest {
     }
 
     static Stream<Named<String>> listQueries() throws IOException {
-        return Stream.concat(readQueries("oracle-queries.sql"), readQueries("window-queries.sql"));
+        return Stream.concat(
+                Stream.concat(readQueries("oracle-queries.sql"), readQueries("window-queries.sql")),
+                readQueries("join-queries.sql"));
     }
 
     private static Stream<Named<String>> readQueries(String fileName) throws IOException {

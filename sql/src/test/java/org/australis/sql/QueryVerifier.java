@@ -35,9 +35,17 @@ final class QueryVerifier implements AutoCloseable {
     private final DuckDbOracle oracle;
     private final SplittableRandom random;
 
+    private final TestTables.Shape shape;
+
     QueryVerifier(long seed) throws SQLException {
-        rowsByTable = TestTables.generateRows(seed);
-        options = new PipelineOptions(Timestamps.BEGINNING, Map.of("r", rowsByTable.get("r")), Long.MAX_VALUE);
+        this(seed, TestTables.Shape.DENSE);
+    }
+
+    QueryVerifier(long seed, TestTables.Shape shape) throws SQLException {
+        this.shape = shape;
+        rowsByTable = TestTables.generateRows(seed, shape);
+        options = new PipelineOptions(
+                Timestamps.BEGINNING, Map.of("r", rowsByTable.get("r"), "n", rowsByTable.get("n")), Long.MAX_VALUE);
         oracle = new DuckDbOracle(rowsByTable);
         random = new SplittableRandom(seed);
     }
@@ -52,7 +60,7 @@ final class QueryVerifier implements AutoCloseable {
         List<String> expected = oracle.evaluateQuery(oracleSelect);
         Set<Long> digests = new HashSet<>();
         Set<Long> startDigests = new HashSet<>();
-        long start = TestTables.drawTime(new SplittableRandom(select.hashCode()), 1);
+        long start = shape.drawTime(new SplittableRandom(select.hashCode()), 1);
         for (Placement placement : List.of(Placement.FUSED, Placement.STAGED)) {
             for (int parallelism : List.of(1, 3)) {
                 QueryPlan plan = TestTables.planQuery(select, placement, parallelism);
@@ -60,11 +68,15 @@ final class QueryVerifier implements AutoCloseable {
                 assertThat(Json.decode(Json.encode(plan), QueryPlan.class)).isEqualTo(plan);
                 verifyStructure(plan);
                 Batch result = runQuery(plan);
-                assertThat(DuckDbOracle.formatRows(plan.schema(), result))
-                        .as("%s", description)
-                        .isEqualTo(expected);
-                digests.add(RowHash.computeDigest(result));
-                startDigests.add(verifyStart(plan, result, start, description));
+                if (digests.add(RowHash.computeDigest(result))) {
+                    assertThat(DuckDbOracle.formatRows(plan.schema(), result))
+                            .as("%s", description)
+                            .isEqualTo(expected);
+                }
+                Batch resultFromStart = runFromStart(plan, start);
+                if (startDigests.add(RowHash.computeDigest(resultFromStart))) {
+                    verifyStart(plan, result, resultFromStart, start, description);
+                }
                 if (parallelism == 1) {
                     verifyLookbacks(
                             plan, new QueryPlan.StageInput(false, plan.stages().size() - 1), description);
@@ -84,9 +96,8 @@ final class QueryVerifier implements AutoCloseable {
         return expected.size();
     }
 
-    /** Checks that a start only removes rows, and that the planned lookback is enough. Returns the result's digest. */
-    private long verifyStart(QueryPlan plan, Batch fullResult, long start, String description) {
-        Batch result = runFromStart(plan, start);
+    /** Checks that a start only removes rows, and that the planned lookback is enough. */
+    private void verifyStart(QueryPlan plan, Batch fullResult, Batch result, long start, String description) {
         QueryPlan unlimited = new QueryPlan(
                 plan.schema(), plan.scans(), plan.stages(), plan.referenceTables(), 3600 * Timestamps.SECOND);
         List<String> rows = DuckDbOracle.formatRows(plan.schema(), result);
@@ -94,9 +105,8 @@ final class QueryVerifier implements AutoCloseable {
                 .as("from start %d: %s", start, description)
                 .isEqualTo(DuckDbOracle.formatRows(plan.schema(), runFromStart(unlimited, start)));
         List<String> fullRows = DuckDbOracle.formatRows(plan.schema(), fullResult.slice(start, Timestamps.END));
-        if (plan.stages().stream().anyMatch(stage -> stage.lookback() == Timestamps.END)) {
-            // The start is part of the definition of an operator without a finite lookback.
-            return RowHash.computeDigest(result);
+        if (plan.stages().stream().anyMatch(stage -> dependsOnStart(stage.root()))) {
+            return;
         }
         if (Stream.of("TUMBLE", "HOP", "CUMULATE").noneMatch(description::contains)) {
             assertThat(rows).as("from start %d: %s", start, description).isEqualTo(fullRows);
@@ -105,7 +115,15 @@ final class QueryVerifier implements AutoCloseable {
                     .as("from start %d: %s", start, description)
                     .isTrue();
         }
-        return RowHash.computeDigest(result);
+    }
+
+    /** Returns whether the start is part of the definition of an operator at or below {@code node}. */
+    private static boolean dependsOnStart(PlanNode node) {
+        return switch (node) {
+            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _ -> true;
+            case PlanNode.OrderedOver over when !over.hasTimeKey() -> true;
+            default -> node.inputs().stream().anyMatch(QueryVerifier::dependsOnStart);
+        };
     }
 
     private Batch runFromStart(QueryPlan plan, long start) {
@@ -126,13 +144,14 @@ final class QueryVerifier implements AutoCloseable {
         LocalQuery query = new LocalQuery(plan, options);
         TreeSet<Long> boundaries = new TreeSet<>(List.of(Timestamps.END));
         for (int index = 0; index < TestTables.TIME_STEP_COUNT; index++) {
-            boundaries.add(TestTables.drawTime(random, 1));
+            boundaries.add(shape.drawTime(random, 1));
         }
         List<Batch> outputs = new ArrayList<>();
         long from = Timestamps.BEGINNING;
         for (long boundary : boundaries) {
-            query.accept("a", rowsByTable.get("a").slice(from, boundary));
-            query.accept("b", rowsByTable.get("b").slice(from, boundary));
+            for (String table : List.of("a", "b", "c")) {
+                query.accept(table, rowsByTable.get(table).slice(from, boundary));
+            }
             Batch output = query.advance(boundary);
             assertThat(output.slice(from, boundary).rowCount()).isEqualTo(output.rowCount());
             outputs.add(output);
@@ -156,7 +175,7 @@ final class QueryVerifier implements AutoCloseable {
         Batch output = runStep(factory, inputs, Timestamps.BEGINNING);
         for (int sample = 0; sample < LOOKBACK_SAMPLE_COUNT; sample++) {
             long from = sample == 0 || output.isEmpty()
-                    ? TestTables.drawTime(random, 1)
+                    ? shape.drawTime(random, 1)
                     : output.times()[random.nextInt(output.rowCount())];
             Batch restarted = runStep(factory, inputs, Timestamps.subtract(from, step.lookback()));
             Batch expected = output.slice(from, Timestamps.END);

@@ -45,11 +45,12 @@ class WindowScalingTest {
     private static final int MAX_STATE_RATIO = 20;
 
     private static final MemoryCatalog CATALOG = MemoryCatalog.fromStatements(
-            StatementParser.parseScript("CREATE TABLE t (ts TIMESTAMP(9), k INT, x DOUBLE)"));
+            StatementParser.parseScript("CREATE TABLE t (ts TIMESTAMP(9), k INT PRIMARY KEY, x DOUBLE);"
+                    + " CREATE REFERENCE TABLE r (ts TIMESTAMP(9), k INT, x DOUBLE)"));
 
     private record Cost(long cpuNanos, long peakStateBytes) {}
 
-    /** $k is a partitioned table argument, $w a window, $s an interval of 10 s, and $n a tenth of the row count. */
+    /** $k is a partitioned table argument, $w a window, $s an interval of 10 s, and $n a tenth of the row count, which is the size of r. $b bounds a join to 10 s, and the tolerance $e admits about one partner in that time. */
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiterString = "==>", quoteCharacter = '~', textBlock = """
             SESSION ==> SELECT * FROM TABLE(SESSION($k, $s))
@@ -66,6 +67,17 @@ class WindowScalingTest {
             STDDEV ==> SELECT STDDEV(x) FROM $w GROUP BY window_end, k
             ARG_MAX ==> SELECT ARG_MAX(ts, x) FROM $w GROUP BY window_end, k
             ARRAY_AGG ==> SELECT ARRAY_AGG(k ORDER BY x) FROM $w GROUP BY window_end, k
+            Tolerance join ==> SELECT * FROM t l JOIN t s ON $b AND ABS(l.x - s.x) < $e
+            FULL JOIN ==> SELECT * FROM t l FULL JOIN t s ON $b AND ABS(l.x - s.x) < $e
+            SEMI JOIN ==> SELECT * FROM t l SEMI JOIN t s ON $b AND s.x > l.x
+            SEMI JOIN, tolerance ==> SELECT * FROM t l SEMI JOIN t s ON $b AND ABS(l.x - s.x) < $e
+            ANTI JOIN ==> SELECT * FROM t l ANTI JOIN t s ON $b AND s.x > l.x
+            Window join ==> SELECT * FROM $w l JOIN $w s USING (window_end, k) WHERE ABS(l.x - s.x) < $e
+            Nearest value ==> SELECT * FROM t l, LATERAL (SELECT * FROM t s WHERE $b ORDER BY ABS(l.x - s.x) LIMIT 1)
+            Latest row ==> SELECT * FROM t l, LATERAL (SELECT * FROM t s WHERE $b ORDER BY s.ts DESC LIMIT 1)
+            Nearest in a table ==> SELECT * FROM t l, LATERAL (SELECT * FROM r s WHERE ABS(l.x - s.x) < $e ORDER BY POWER(l.x - s.x, 2) LIMIT 1)
+            AS OF, by key ==> SELECT * FROM t l JOIN t FOR SYSTEM_TIME AS OF l.ts - $s AS s USING (k)
+            AS OF, tolerance ==> SELECT * FROM t l JOIN t FOR SYSTEM_TIME AS OF l.ts AS s ON ABS(l.x - s.x) < $e
             """)
     void costGrowsLinearly(String name, String select) {
         StringBuilder figures = new StringBuilder("| " + name);
@@ -81,7 +93,7 @@ class WindowScalingTest {
                     .isLessThan(MAX_TIME_RATIO * small.cpuNanos());
             assertThat(large.peakStateBytes())
                     .as("state; hasOneKey = %s", hasOneKey)
-                    .isLessThan(MAX_STATE_RATIO * small.peakStateBytes());
+                    .isLessThan(MAX_STATE_RATIO * Math.max(1, small.peakStateBytes()));
             figures.append(String.format(
                     Locale.ROOT,
                     " | %.1f / %.1f | %,d / %,d",
@@ -113,13 +125,19 @@ class WindowScalingTest {
         String select = template.replace("$k", "TABLE t PARTITION BY k, DESCRIPTOR(ts)")
                 .replace("$w", "TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), $s))")
                 .replace("$s", "INTERVAL '10' SECOND")
+                .replace("$b", "l.k = s.k AND l.ts <> s.ts AND ABS(s.ts - l.ts) <= INTERVAL '5' SECOND")
+                .replace("$e", String.valueOf(5000.0 / rowCount))
                 .replace("$n", String.valueOf(rowCount / 10));
         SqlText text = SqlText.of(select);
         BoundQuery query = new NameResolver(CATALOG).bindQuery(text);
         PlanNode root = OperatorPlanner.planQuery(query.relation(), query.schema(), text.start())
                 .root();
-        PipelineFactory factory =
-                PipelineCompiler.compile(root, new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE));
+        PipelineFactory factory = PipelineCompiler.compile(
+                root,
+                new PipelineOptions(
+                        Timestamps.BEGINNING,
+                        Map.of("r", Batch.concatenate(generateBatches(rowCount / 10, 1))),
+                        Long.MAX_VALUE));
         List<Batch> batches = generateBatches(rowCount, hasOneKey ? 1 : rowCount / 100);
         long bestNanos = Long.MAX_VALUE;
         long peakStateBytes = 0;

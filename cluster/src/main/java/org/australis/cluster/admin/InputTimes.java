@@ -1,10 +1,10 @@
 package org.australis.cluster.admin;
 
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.metadata.TableEntry;
@@ -56,11 +56,14 @@ final class InputTimes {
         return timestamp;
     }
 
-    /** Versions can be dated ahead of the streams that read them, so they count only if the query reads nothing else. */
- private long getLatestTime(QueryPlan plan) {
- List<QueryPlan.Scan> streamScans = IntStream.range(0, plan.scans().size())
-   .filter(scan -> !plan.readsVersions(new QueryPlan.StageInput(true, scan))).mapToObj(plan.scans()::get).toList();
- long maxTime = Timestamps.BEGINNING; for (QueryPlan.Scan scan : streamScans.isEmpty() ? plan.scans() : streamScans) {
+    /** Versions can be dated ahead of the streams that read them, so they do not count. */
+    private long getLatestTime(QueryPlan plan) {
+        List<QueryPlan.Scan> streamScans = IntStream.range(0, plan.scans().size())
+                .filter(scan -> !plan.readsVersions(new QueryPlan.StageInput(true, scan)))
+                .mapToObj(plan.scans()::get)
+                .toList();
+        long maxTime = Timestamps.BEGINNING;
+        for (QueryPlan.Scan scan : streamScans) {
             CompletableFuture<Long> time = latestTimesByTable.get(scan.table());
             if (time != null && time.isCompletedExceptionally()) {
                 AustralisException cause = Futures.unwrapError(time.exceptionNow());

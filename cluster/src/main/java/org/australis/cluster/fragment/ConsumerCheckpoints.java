@@ -1,11 +1,11 @@
 package org.australis.cluster.fragment;
 
-import org.australis.engine.plan.QueryPlan;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 
 /** The durable checkpoints that consumer replicas have reported. Input below all of them may be trimmed. */
 final class ConsumerCheckpoints {
@@ -41,7 +41,8 @@ final class ConsumerCheckpoints {
             oldest = Math.min(
                     oldest,
                     timesByReplica.getOrDefault(
-                            new Replica(fragment, node), query.getEntry().computeInputStart(new QueryPlan.StageInput(false, stage))));
+                            new Replica(fragment, node),
+                            query.getEntry().computeInputStart(new QueryPlan.StageInput(false, stage))));
         }
         return oldest;
     }

@@ -168,7 +168,10 @@ final class DeployedQuery {
     /** Returns a program that shares no mutable state with any other, for use on another thread. */
     FragmentProgram compileUnshared(QueryPlan.StageInput step, MissingInput identity) {
         return new FragmentProgram(
-                createFactory(step), entry.computeInputStart(step), getStep(step).lookback(), identity);
+                createFactory(step),
+                entry.computeInputStart(step),
+                getStep(step).lookback(),
+                identity);
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {

@@ -95,8 +95,8 @@ final class IngestFloors {
                 scan++) {
             if (query.getScan(scan).table().equals(partition.table()) && readsPartition(query, scan, partition, view)) {
                 QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
- int stage = query.findConsumerStage(step);
- long scanStart = query.getEntry().computeInputStart(step);
+                int stage = query.findConsumerStage(step);
+                long scanStart = query.getEntry().computeInputStart(step);
                 for (int index = 0; index < query.getStage(stage).partitionCount(); index++) {
                     floor = Math.min(
                             floor,

@@ -13,7 +13,7 @@ import org.australis.protocol.feed.Segment;
 /** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
 final class InputChannel implements FragmentInput.Channel {
     private final int port;
-private final long producerStart;
+    private final long producerStart;
     private final Feed feed;
     private final FeedReceiver receiver;
     private final Supplier<MissingInput> producerSupplier;
@@ -27,13 +27,14 @@ private final long producerStart;
      * @param replicaSupplier reads the producer's replicas from the catalog, in order of preference
      */
     InputChannel(
-            int port, long producerStart,
+            int port,
+            long producerStart,
             Feed feed,
             FeedReceiver receiver,
             Supplier<MissingInput> producerSupplier,
             Supplier<List<String>> replicaSupplier) {
         this.port = port;
-this.producerStart = producerStart;
+        this.producerStart = producerStart;
         this.feed = feed;
         this.receiver = receiver;
         this.producerSupplier = producerSupplier;
@@ -72,16 +73,16 @@ this.producerStart = producerStart;
     }
 
     /** As {@link Feed#findStepEnd}. No step crosses the producer's start. */
- long findStepEnd(long from, long limit, int maxRowCount) {
- return from < producerStart ? Math.min(limit, producerStart) : feed.findStepEnd(from, limit, maxRowCount);
- }
+    long findStepEnd(long from, long limit, int maxRowCount) {
+        return from < producerStart ? Math.min(limit, producerStart) : feed.findStepEnd(from, limit, maxRowCount);
+    }
 
- /** Passes the rows of a span to {@code sink}, and adds what they lack to {@code missing}. */
+    /** Passes the rows of a span to {@code sink}, and adds what they lack to {@code missing}. */
     void read(long from, long to, ObjIntConsumer<Batch> sink, List<MissingInput> missing) {
         if (to <= producerStart) {
-return;
-}
-for (Segment segment : feed.read(from, to)) {
+            return;
+        }
+        for (Segment segment : feed.read(from, to)) {
             Batch rows = segment.decodeRows();
             if (!rows.isEmpty()) {
                 sink.accept(rows, port);

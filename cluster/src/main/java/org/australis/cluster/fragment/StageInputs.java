@@ -1,8 +1,8 @@
 package org.australis.cluster.fragment;
 
-import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +51,10 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     private final Map<Integer, Long> membershipVersionsByScan = new TreeMap<>();
     private final Map<Integer, ScanSites> sitesByScan = new TreeMap<>();
     private final List<FeedReceiver> scanReceivers = new ArrayList<>();
+
+    /** Versions produce no output by themselves and can be sent far ahead, so they start no deadline and end no stall. */
+    private final Set<InputChannel> versionChannels = new HashSet<>();
+
     private final SUnion union;
 
     /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
@@ -174,7 +178,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         boolean isKnown = true;
         List<MissingInput> causes = new ArrayList<>(emptyScans);
         for (InputChannel channel : channels) {
-            if (channel.getStableFrontier() != Timestamps.END) {
+            if (channel.getStableFrontier() != Timestamps.END && !versionChannels.contains(channel)) {
                 List<MissingInput> cause =
                         channel.getReceiver().findStallCause(query.getStallTimeoutNanos(), channel.describeAbsence());
                 if (cause == null) {
@@ -341,10 +345,20 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
             FeedReceiver.Mode mode,
             Supplier<MissingInput> producerSupplier,
             Supplier<List<String>> replicaSupplier) {
-        long producerStart = query.getEntry().computeInputStart(query.getProducer(feedId));
- Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), Math.max(start, producerStart));
+        QueryPlan.StageInput producer = query.getProducer(feedId);
+        long producerStart = query.getEntry().computeInputStart(producer);
+        boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
+        Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), Math.max(start, producerStart));
         channels.add(new InputChannel(
-                port, producerStart, feed, new FeedReceiver(endpoint, feedId, feed, mode, this), producerSupplier, replicaSupplier));
+                port,
+                producerStart,
+                feed,
+                new FeedReceiver(endpoint, feedId, feed, mode, hasVersions ? new OriginlessListener(this) : this),
+                producerSupplier,
+                replicaSupplier));
+        if (hasVersions) {
+            versionChannels.add(channels.getLast());
+        }
         if (feedId instanceof FeedId.Scan) {
             scanReceivers.add(channels.getLast().getReceiver());
         }

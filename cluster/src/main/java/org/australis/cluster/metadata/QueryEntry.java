@@ -28,7 +28,8 @@ public record QueryEntry(
     public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
 
     /** Returns the time at which the feed of a step begins. Subscribers read the last one from {@link #start}. */
-    public long computeInputStart(QueryPlan.StageInput step) { return plan.computeInputStart(step, start);
+    public long computeInputStart(QueryPlan.StageInput step) {
+        return plan.computeInputStart(step, start);
     }
 
     /** A dropped query keeps only its last stage, which holds the record. */

@@ -1,6 +1,5 @@
 package org.australis.cluster.placement;
 
-import org.australis.engine.plan.QueryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.ReplacementEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +100,8 @@ final class ReplacementPlanner {
         if (!replicas.isEmpty()) {
             boolean abandoned = nodes.lost().contains(entry.newNode())
                     || (!entry.move() && nodes.reachable().contains(entry.oldNode()));
-            long start = snapshot.get(QueryEntry.KIND, entry.query()).computeInputStart(new QueryPlan.StageInput(false, entry.stage()));
+            long start = snapshot.get(QueryEntry.KIND, entry.query())
+                    .computeInputStart(new QueryPlan.StageInput(false, entry.stage()));
             Predicate<String> isNewNode = entry.newNode()::equals;
             Predicate<String> isKept = abandoned ? isNewNode.negate() : isNewNode;
             long keptCheckpoint = findCheckpointTime(entry, statuses, isKept);

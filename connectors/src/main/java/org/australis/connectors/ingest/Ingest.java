@@ -82,8 +82,9 @@ public final class Ingest {
                     pump.addStream(stream);
                 }
                 long rowCount = pump.sendInput(reader, rejections);
-                messages.accept("acknowledged " + rowCount + " rows; " + (options.close() ? "closed " : "advanced ")
-                        + pump.getStreamCount() + " of the table's " + target.getStreamCount() + " streams");
+                messages.accept("acknowledged " + rowCount + " rows; "
+                        + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + pump.getStreamCount()
+                        + " of the table's " + target.getStreamCount() + " streams");
             } catch (AustralisException exception) {
                 if (directory != null && INPUT_ERROR_CODES.contains(exception.code())) {
                     discardUnsentRows(source, progress, directory);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param unbounded whether rows are sent before the input ends. Otherwise it is read whole and sorted.
  * @param maxDisorderNanos how far a row of unbounded input may be behind the latest row before it
  * @param speed event time per wall-clock time, or infinity to send as fast as the cluster acknowledges
- * @param close whether to close the streams at the end
+ * @param finalBoundary the boundary that the streams reach at the end at least; {@code Timestamps.END} closes them
  * @param spoolRoot where unbounded input is spooled and the spools of earlier runs are found, or null for neither
  */
 public record IngestOptions(
@@ -22,5 +22,5 @@ public record IngestOptions(
         boolean unbounded,
         long maxDisorderNanos,
         double speed,
-        boolean close,
+        long finalBoundary,
         @Nullable Path spoolRoot) {}

@@ -89,8 +89,8 @@ final class StreamPump {
             }
             sendRowsBefore(sorter.getRowsEnd());
         }
-        if (options.close()) {
-            sendSegments(Batch.EMPTY, Timestamps.END);
+        if (options.finalBoundary() > sentBoundary) {
+            sendSegments(Batch.EMPTY, options.finalBoundary());
         }
         progress.waitForAcknowledgements();
         recovery.deleteFinishedSpools(source, Timestamps.END);

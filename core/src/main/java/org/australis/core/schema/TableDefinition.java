@@ -16,8 +16,16 @@ public record TableDefinition(
         int timeColumn,
         int streamColumn,
         int siteColumn,
-        Map<String, String> options, List<Integer> primaryKey) {
-    public TableDefinition(String name, Schema schema, boolean reference, int timeColumn, int streamColumn, int siteColumn, Map<String, String> options) {
+        Map<String, String> options,
+        List<Integer> primaryKey) {
+    public TableDefinition(
+            String name,
+            Schema schema,
+            boolean reference,
+            int timeColumn,
+            int streamColumn,
+            int siteColumn,
+            Map<String, String> options) {
         this(name, schema, reference, timeColumn, streamColumn, siteColumn, options, List.of());
     }
 }

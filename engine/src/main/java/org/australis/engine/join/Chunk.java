@@ -1,10 +1,10 @@
 package org.australis.engine.join;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
@@ -53,7 +53,7 @@ final class Chunk {
         int rowCount = batch.rowCount();
         int bucketCount = keys.isEmpty() ? 1 : 2 * Integer.highestOneBit(rowCount);
         bucketMask = bucketCount - 1;
-valueIndexes = new ConcurrentHashMap<>();
+        valueIndexes = new ConcurrentHashMap<>();
         long[] keyHashes = RowHash.hashKeys(batch, keys);
         int[] buckets = new int[rowCount];
         for (int row = 0; row < rowCount; row++) {

@@ -1,12 +1,13 @@
 package org.australis.engine.join;
 
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.expression.AdaptiveFilter;
 import org.australis.engine.expression.FailureListener;
 import org.australis.engine.expression.RowPairs;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the pairs between two chunks. A matcher belongs to one operator. */
 final class ChunkMatcher {
@@ -32,7 +33,11 @@ final class ChunkMatcher {
 
     /** Emits every pair as the left columns and then the right columns. */
     void emitPairs(Chunk left, Chunk right, TimeRange range, Consumer<Batch> output) {
-        findPairs(left, right, range, (pairs, count) -> output.accept(JoinOutput.combinePairs(left.rows, right.rows, pairs, count)));
+        findPairs(
+                left,
+                right,
+                range,
+                (pairs, count) -> output.accept(JoinOutput.combinePairs(left.rows, right.rows, pairs, count)));
     }
 
     /** Passes every pair to {@code consumer}. The smaller chunk probes the larger one. */
@@ -57,7 +62,8 @@ final class ChunkMatcher {
      *
      * @param needsEarliest whether a row is resolved only by its earliest pair, and not by any pair
      */
-    void findMatches(Chunk left, int[] leftRows, Chunk right, TimeRange range, long[] matchTimes, boolean needsEarliest) {
+    void findMatches(
+            Chunk left, int[] leftRows, Chunk right, TimeRange range, long[] matchTimes, boolean needsEarliest) {
         if (!range.canOverlap(left, right)) {
             return;
         }
@@ -78,13 +84,17 @@ final class ChunkMatcher {
             ends[activeCount] = probe.findEnd(row, cursors[activeCount]);
             activeCount += cursors[activeCount] < ends[activeCount] && row < left.matchableCount ? 1 : 0;
         }
-        for (int limit = FIRST_ROUND_CANDIDATE_COUNT; activeCount > 0; limit = Math.min(4 * limit, MAX_ROUND_CANDIDATE_COUNT)) {
+        for (int limit = FIRST_ROUND_CANDIDATE_COUNT;
+                activeCount > 0;
+                limit = Math.min(4 * limit, MAX_ROUND_CANDIDATE_COUNT)) {
             int remainingCount = 0;
             for (int index = 0; index < activeCount; index++) {
                 int row = rows[index];
                 int from = cursors[index];
-                boolean isUnresolved = from < ends[index] && (matchTimes[row] == Timestamps.END
-                        || (needsEarliest && computeEarliestPairTime(left, row, right, from) < matchTimes[row]));
+                boolean isUnresolved = from < ends[index]
+                        && (matchTimes[row] == Timestamps.END
+                                || (needsEarliest
+                                        && computeEarliestPairTime(left, row, right, from) < matchTimes[row]));
                 if (isUnresolved && !probe.tryAddBand(row, from, ends[index], 4 * limit)) {
                     int to = Math.min(ends[index], from + limit);
                     probe.addRange(row, from, to);
@@ -109,8 +119,13 @@ final class ChunkMatcher {
         };
         return isLeftProbing
                 ? new Probe(left, right, range, band, buffer, bufferConsumer)
-                : new Probe(right, left, range.reverseSides(), band == null ? null : band.reverseSides(),
-                        new RowPairs(/* leftRows= */ buffer.rightRows(), /* rightRows= */ buffer.leftRows()), bufferConsumer);
+                : new Probe(
+                        right,
+                        left,
+                        range.reverseSides(),
+                        band == null ? null : band.reverseSides(),
+                        new RowPairs(/* leftRows= */ buffer.rightRows(), /* rightRows= */ buffer.leftRows()),
+                        bufferConsumer);
     }
 
     /** Returns a lower bound for the pairs of {@code leftRow} with {@code rightRow} and the later rows of its bucket. */

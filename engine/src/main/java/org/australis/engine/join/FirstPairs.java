@@ -1,28 +1,32 @@
 package org.australis.engine.join;
 
-import org.australis.engine.plan.SortKey;
-import org.jspecify.annotations.Nullable;
-import org.australis.engine.expression.CompiledProjection;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.stream.IntStream;
-import org.australis.core.batch.Column;
-import org.australis.engine.plan.PairLimit;
-import org.australis.core.batch.Batch;
-import org.australis.engine.state.PendingRows;
-import org.australis.core.time.Timestamps;
-import java.util.function.Consumer;
-import org.australis.engine.state.BatchChunks;
-import org.australis.engine.rank.RankOrder;
-import org.australis.engine.expression.FailureListener;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.expression.CompiledProjection;
+import org.australis.engine.expression.FailureListener;
+import org.australis.engine.plan.PairLimit;
+import org.australis.engine.plan.SortKey;
+import org.australis.engine.rank.RankOrder;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.PendingRows;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the first pairs of each row of one left batch, under a {@link PairLimit}. */
 final class FirstPairs {
     private static final int MIN_COMPACTION_INTERVAL = 8192;
 
     /** A compiled limit. It is thread-safe. {@code order} is over the right columns and then {@code terms}. */
-    record Program(List<CompiledProjection> terms, RankOrder order, int count, int rightColumnCount,
+    record Program(
+            List<CompiledProjection> terms,
+            RankOrder order,
+            int count,
+            int rightColumnCount,
             NearestSearch.@Nullable Distance distance) {
         static Program compile(PairLimit limit, int leftColumnCount, int rightColumnCount) {
             List<CompiledProjection> terms = new ArrayList<>();
@@ -31,8 +35,14 @@ final class FirstPairs {
                 sortKeys.add(new SortKey(rightColumnCount + terms.size(), term.descending(), term.nullsFirst()));
                 terms.add(new CompiledProjection(term.value()));
             }
-            return new Program(terms, new RankOrder(sortKeys), limit.count(), rightColumnCount,
-                    terms.isEmpty() ? null : NearestSearch.Distance.matchTerm(limit.order().getFirst(), leftColumnCount));
+            return new Program(
+                    terms,
+                    new RankOrder(sortKeys),
+                    limit.count(),
+                    rightColumnCount,
+                    terms.isEmpty()
+                            ? null
+                            : NearestSearch.Distance.matchTerm(limit.order().getFirst(), leftColumnCount));
         }
     }
 
@@ -60,9 +70,11 @@ final class FirstPairs {
         int leftColumnCount = left.columns().length;
         Column[] columns = Arrays.copyOfRange(pairs.columns(), leftColumnCount, leftColumnCount + leftRowColumn + 1);
         for (int index = 0; index < program.terms().size(); index++) {
-            columns[program.rightColumnCount() + index] = program.terms().get(index).evaluate(pairs.columns(), count, failures);
+            columns[program.rightColumnCount() + index] =
+                    program.terms().get(index).evaluate(pairs.columns(), count, failures);
         }
-        columns[leftRowColumn] = new Column.Longs(Arrays.stream(leftRows, 0, count).asLongStream().toArray(), null);
+        columns[leftRowColumn] = new Column.Longs(
+                Arrays.stream(leftRows, 0, count).asLongStream().toArray(), null);
         candidates.addRows(new Batch(count, pairs.times(), columns));
         remainingCapacity -= count;
         if (remainingCapacity < 0) {
@@ -79,7 +91,8 @@ final class FirstPairs {
             int[] leftRows = new int[kept.rowCount()];
             Arrays.setAll(leftRows, row -> (int) kept.times()[row]);
             List<Column> rightColumns = List.of(kept.columns()).subList(0, program.rightColumnCount());
-            BatchChunks.emitChunks(BatchChunks.extendRows(left.gather(leftRows, leftRows.length), rightColumns, 0), output);
+            BatchChunks.emitChunks(
+                    BatchChunks.extendRows(left.gather(leftRows, leftRows.length), rightColumns, 0), output);
         }
     }
 

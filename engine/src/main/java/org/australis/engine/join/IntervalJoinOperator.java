@@ -9,7 +9,6 @@ import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-import org.australis.engine.expression.CompiledCondition;
 import org.australis.engine.expression.ErrorCounter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.JoinType;
@@ -28,7 +27,7 @@ public final class IntervalJoinOperator implements Operator {
     private final PlanNode.IntervalJoin node;
     private final ErrorCounter errors = new ErrorCounter();
     private final ChunkMatcher matcher;
-private final TimeRange range;
+    private final TimeRange range;
     private final JoinSide left;
     private final JoinSide right;
     private final List<JoinSide> sides;
@@ -52,7 +51,7 @@ private final TimeRange range;
     private IntervalJoinOperator(Program program) {
         this.program = program;
         node = program.node();
-range = new TimeRange(node.lower(), node.upper());
+        range = new TimeRange(node.lower(), node.upper());
         matcher = new ChunkMatcher(program.condition(), errors);
         left = new JoinSide(node.leftKeys(), node.leftTime().index());
         right = program.isSelfJoin()

@@ -1,12 +1,12 @@
 package org.australis.engine.join;
 
-import org.australis.core.wire.WireWriter;
-import org.australis.core.batch.Batch;
-import org.australis.core.time.Timestamps;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
-import java.util.List;
+import org.australis.core.wire.WireWriter;
 import org.australis.engine.plan.PlanNode;
 
 /** The right rows of a {@link PlanNode.IntervalJoin} that has a limit. */
@@ -28,7 +28,9 @@ final class IntervalLookupSide implements LookupSide {
     public void advance(long timeLimit, Consumer<List<LookupSide.Part>> lookup) {
         rows.indexPendingRows();
         TimeRange range = new TimeRange(node.lower(), node.upper());
-        lookup.accept(IntStream.range(0, rows.getChunkCount()).mapToObj(index -> new LookupSide.Part(rows.getChunk(index), range)).toList());
+        lookup.accept(IntStream.range(0, rows.getChunkCount())
+                .mapToObj(index -> new LookupSide.Part(rows.getChunk(index), range))
+                .toList());
         rows.compact(Timestamps.add(timeLimit, node.computeProbeDelay()), node.computeProbeDelay() - node.lower());
     }
 

@@ -6,7 +6,6 @@ import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
-import org.australis.core.time.Timestamps;
 import org.australis.engine.expression.CompiledCondition;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param band a necessary condition of {@code predicate} that an index can answer
  */
 record JoinCondition(CompiledCondition predicate, @Nullable ValueBand band) {
- static JoinCondition compile(
+    static JoinCondition compile(
             Schema left,
             List<Integer> leftKeys,
             Schema right,
@@ -46,9 +45,8 @@ record JoinCondition(CompiledCondition predicate, @Nullable ValueBand band) {
                             new Expression.ColumnReference(left.size() + rightKeys.get(index), rightType)),
                     DataType.BOOLEAN));
         }
-        return new JoinCondition(CompiledCondition.compileJoinCondition(conjuncts, left.size()),
- condition == null ? null : ValueBand.findBand(condition, left.size()));
+        return new JoinCondition(
+                CompiledCondition.compileJoinCondition(conjuncts, left.size()),
+                condition == null ? null : ValueBand.findBand(condition, left.size()));
     }
-
-    
 }

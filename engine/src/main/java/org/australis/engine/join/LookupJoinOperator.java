@@ -1,17 +1,17 @@
 package org.australis.engine.join;
 
-import org.australis.core.wire.WireWriter;
-import org.australis.engine.operator.Operator;
-import java.util.function.Supplier;
-import org.australis.engine.plan.PlanNode;
-import org.australis.core.batch.Batch;
-import org.australis.engine.state.PendingRows;
-import org.australis.core.time.Timestamps;
-import java.util.function.Consumer;
-import org.australis.engine.state.BatchChunks;
-import org.australis.engine.expression.ErrorCounter;
-import org.australis.core.wire.WireReader;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.engine.expression.ErrorCounter;
+import org.australis.engine.operator.Operator;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.PendingRows;
 
 /**
  * Executes a {@link PlanNode.TemporalJoin}, or a {@link PlanNode.IntervalJoin} that has a limit. A row of port 0 waits
@@ -38,8 +38,10 @@ public final class LookupJoinOperator implements Operator {
     public static Supplier<Operator> compile(PlanNode.IntervalJoin node) {
         JoinCondition condition = JoinCondition.compile(
                 node.left().schema(), node.leftKeys(), node.right().schema(), node.rightKeys(), node.condition());
-        Program program = new Program(LookupMatcher.Program.compile(node, node.type(), node.leftKeys(), condition, node.limit()),
-                node.leftTime().index(), node.computeProbeDelay());
+        Program program = new Program(
+                LookupMatcher.Program.compile(node, node.type(), node.leftKeys(), condition, node.limit()),
+                node.leftTime().index(),
+                node.computeProbeDelay());
         return () -> new LookupJoinOperator(program, new IntervalLookupSide(node));
     }
 
@@ -47,8 +49,10 @@ public final class LookupJoinOperator implements Operator {
     public static Supplier<Operator> compile(PlanNode.TemporalJoin node) {
         JoinCondition condition = VersionTable.compileCondition(node);
         JoinCondition keyEquality = VersionRun.compileKeyEquality(node);
-        Program program = new Program(LookupMatcher.Program.compile(node, node.type(), node.leftKeys(), condition, node.limit()),
-                node.leftTime().index(), node.computeProbeDelay());
+        Program program = new Program(
+                LookupMatcher.Program.compile(node, node.type(), node.leftKeys(), condition, node.limit()),
+                node.leftTime().index(),
+                node.computeProbeDelay());
         return () -> new LookupJoinOperator(program, new VersionTable(node, keyEquality));
     }
 

@@ -1,18 +1,18 @@
 package org.australis.engine.join;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BiConsumer;
-import org.australis.engine.plan.PlanNode;
-import org.australis.engine.plan.PairLimit;
+import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import org.australis.engine.plan.JoinType;
-import java.util.function.Consumer;
-import org.australis.engine.state.BatchChunks;
 import org.australis.engine.expression.FailureListener;
-import java.util.List;
+import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PairLimit;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
+import org.jspecify.annotations.Nullable;
 
 /** Joins left rows whose possible partners have all arrived. Result times are kept. A matcher belongs to one operator. */
 final class LookupMatcher {
@@ -20,11 +20,25 @@ final class LookupMatcher {
     private static final int MAX_KEPT_PAIR_COUNT = 1 << 14;
 
     /** What the matchers of one node share. */
-    record Program(JoinType type, Schema schema, List<Integer> leftKeys, JoinCondition condition, FirstPairs.@Nullable Program limit) {
-        static Program compile(PlanNode node, JoinType type, List<Integer> leftKeys, JoinCondition condition, @Nullable PairLimit limit) {
+    record Program(
+            JoinType type,
+            Schema schema,
+            List<Integer> leftKeys,
+            JoinCondition condition,
+            FirstPairs.@Nullable Program limit) {
+        static Program compile(
+                PlanNode node,
+                JoinType type,
+                List<Integer> leftKeys,
+                JoinCondition condition,
+                @Nullable PairLimit limit) {
             Schema schema = node.schema();
             int leftCount = node.inputs().getFirst().schema().size();
-            return new Program(type, schema, leftKeys, condition,
+            return new Program(
+                    type,
+                    schema,
+                    leftKeys,
+                    condition,
                     limit == null ? null : FirstPairs.Program.compile(limit, leftCount, schema.size() - leftCount));
         }
     }
@@ -41,7 +55,9 @@ final class LookupMatcher {
 
     /** Emits the result for {@code rows}. {@code timeColumn} may be -1 if the range of every part is unbounded. */
     void joinRows(Batch rows, int timeColumn, List<LookupSide.Part> parts, Consumer<Batch> output) {
-        int step = program.limit() == null ? rows.rowCount() : MAX_KEPT_PAIR_COUNT / program.limit().count();
+        int step = program.limit() == null
+                ? rows.rowCount()
+                : MAX_KEPT_PAIR_COUNT / program.limit().count();
         for (int first = 0; first < rows.rowCount(); first += step) {
             Batch range = BatchChunks.copyRange(rows, first, Math.min(rows.rowCount(), first + step));
             joinChunk(new Chunk(range, program.leftKeys(), timeColumn), parts, output);
@@ -57,7 +73,11 @@ final class LookupMatcher {
                 int[] unmatchedRows = left.selectRows(row -> matchTimes[row] == Timestamps.END);
                 matcher.findMatches(left, unmatchedRows, part.chunk(), part.range(), matchTimes, false);
             } else if (part.range().canOverlap(left, part.chunk())) {
-                findPairs(left, part, matchTimes, firstPairs == null ? (pairs, _) -> output.accept(pairs) : firstPairs::addPairs);
+                findPairs(
+                        left,
+                        part,
+                        matchTimes,
+                        firstPairs == null ? (pairs, _) -> output.accept(pairs) : firstPairs::addPairs);
             }
         }
         if (firstPairs != null) {
@@ -72,7 +92,9 @@ final class LookupMatcher {
     /** Passes combined rows and the indexes of their left rows to {@code sink}, and records them in {@code matchTimes}. */
     private void findPairs(Chunk left, LookupSide.Part part, long[] matchTimes, BiConsumer<Batch, int[]> sink) {
         Batch stored = part.chunk().rows;
-        Batch right = new Batch(stored.rowCount(), stored.times(),
+        Batch right = new Batch(
+                stored.rowCount(),
+                stored.times(),
                 Arrays.copyOf(stored.columns(), program.schema().size() - left.rows.columns().length));
         ChunkMatcher.PairConsumer consumer = (pairs, count) -> {
             Batch combined = JoinOutput.combinePairs(left.rows, right, pairs, count);

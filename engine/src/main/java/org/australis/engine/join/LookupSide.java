@@ -1,10 +1,10 @@
 package org.australis.engine.join;
 
-import org.australis.core.wire.WireWriter;
-import org.australis.core.batch.Batch;
-import java.util.function.Consumer;
-import org.australis.core.wire.WireReader;
 import java.util.List;
+import java.util.function.Consumer;
+import org.australis.core.batch.Batch;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 
 /** The right input of a {@link LookupJoinOperator}. */
 interface LookupSide {

@@ -1,10 +1,10 @@
 package org.australis.engine.join;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
+import java.util.List;
 import org.australis.engine.expression.RowPairs;
 import org.australis.engine.plan.PairLimit;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a superset of each left row's first pairs in one right chunk. It visits the candidates in the order of the first
@@ -41,7 +41,12 @@ final class NearestSearch {
         cursorsByRow = new Cursor[left.matchableCount];
     }
 
-    static void findPairs(ChunkMatcher matcher, Distance distance, int pairLimit, Chunk left, LookupSide.Part right,
+    static void findPairs(
+            ChunkMatcher matcher,
+            Distance distance,
+            int pairLimit,
+            Chunk left,
+            LookupSide.Part right,
             ChunkMatcher.PairConsumer consumer) {
         NearestSearch search = new NearestSearch(distance, pairLimit, left, right.chunk());
         Probe probe = matcher.createProbe(left, right.chunk(), right.range(), true, (pairs, count) -> {
@@ -52,7 +57,9 @@ final class NearestSearch {
         for (int row = 0; row < left.matchableCount; row++) {
             search.startRow(probe, row, cursors);
         }
-        for (int limit = pairLimit; !cursors.isEmpty(); limit = Math.min(2 * limit, ChunkMatcher.MAX_ROUND_CANDIDATE_COUNT)) {
+        for (int limit = pairLimit;
+                !cursors.isEmpty();
+                limit = Math.min(2 * limit, ChunkMatcher.MAX_ROUND_CANDIDATE_COUNT)) {
             int candidateCount = limit;
             cursors.removeIf(cursor -> !cursor.addCandidates(probe, candidateCount));
             probe.flushCandidates();
@@ -68,8 +75,9 @@ final class NearestSearch {
         int bucketEnd = right.getBucketEnd(probe.probing.hashes[row]);
         double origin = distance.left() == null ? 0 : distance.left().readValue(probe.probing.rows, row);
         // A cursor skips the rest of the bucket, so it visits about bucket size / (to - from) rows for each candidate.
-        long surplus = (to - from) / pairLimit;
-        if (surplus <= MAX_UNSORTED_CANDIDATE_COUNT || !Double.isFinite(origin)
+        long surplus = ((long) to - from) / pairLimit;
+        if (surplus <= MAX_UNSORTED_CANDIDATE_COUNT
+                || !Double.isFinite(origin)
                 || surplus * (to - from) * Probe.MAX_UNINDEXED_CANDIDATE_COUNT < bucketEnd - bucketStart) {
             probe.addCandidates(row, from, to);
         } else if (!probe.tryAddBand(row, from, to, MAX_UNSORTED_CANDIDATE_COUNT * (pairLimit + 3))) {
@@ -118,11 +126,14 @@ final class NearestSearch {
 
         void moveToOrigin(Probe probe, Distance distance, double leftValue) {
             origin = distance.left() != null || regularEnd == bucketStart
-                    ? leftValue : index.values[distance.descending() ? regularEnd - 1 : bucketStart];
+                    ? leftValue
+                    : index.values[distance.descending() ? regularEnd - 1 : bucketStart];
             below = index.findPosition(origin, bucketStart, regularEnd);
             above = below;
             ValueBand band = probe.band;
-            if (band != null && band.columns().left().equals(distance.left()) && band.columns().right().equals(distance.right())) {
+            if (band != null
+                    && band.columns().left().equals(distance.left())
+                    && band.columns().right().equals(distance.right())) {
                 limitDistance(band.getRadius());
             }
         }
@@ -135,7 +146,8 @@ final class NearestSearch {
         boolean addCandidates(Probe probe, int count) {
             int addedCount = 0;
             while (addedCount < count) {
-                double distanceBelow = below > bucketStart ? origin - index.values[below - 1] : Double.POSITIVE_INFINITY;
+                double distanceBelow =
+                        below > bucketStart ? origin - index.values[below - 1] : Double.POSITIVE_INFINITY;
                 double distanceAbove = above < regularEnd ? index.values[above] - origin : Double.POSITIVE_INFINITY;
                 if (Math.min(distanceBelow, distanceAbove) > maxDistance) {
                     return false;

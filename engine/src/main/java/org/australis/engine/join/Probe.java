@@ -1,7 +1,8 @@
 package org.australis.engine.join;
 
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 import org.australis.engine.expression.RowPairs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over two chunks, in which the rows of one probe the indexes of the other. Candidates are buffered and then
@@ -26,7 +27,13 @@ final class Probe {
      *
      * @param bufferConsumer receives the number of candidates in {@code buffer}
      */
-    Probe(Chunk probing, Chunk indexed, TimeRange range, @Nullable ValueBand band, RowPairs buffer, IntConsumer bufferConsumer) {
+    Probe(
+            Chunk probing,
+            Chunk indexed,
+            TimeRange range,
+            @Nullable ValueBand band,
+            RowPairs buffer,
+            IntConsumer bufferConsumer) {
         this.probing = probing;
         this.indexed = indexed;
         this.range = range;
@@ -105,7 +112,9 @@ final class Probe {
         for (int position = first; position < regularEnd && index.values[position] <= maxValue; position++) {
             addIfWithin(row, index.rows[position], from, to);
         }
-        for (int position = regularEnd; position < bucketEnd && index.values[position] == ValueColumn.IRREGULAR; position++) {
+        for (int position = regularEnd;
+                position < bucketEnd && index.values[position] == ValueColumn.IRREGULAR;
+                position++) {
             addIfWithin(row, index.rows[position], from, to);
         }
         return true;

@@ -1,24 +1,20 @@
 package org.australis.engine.join;
 
 import java.util.Arrays;
-import org.australis.core.batch.Column;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
-import org.australis.core.schema.Schema;
+import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
-import org.australis.engine.expression.CompiledCondition;
 import org.australis.engine.expression.ErrorCounter;
 import org.australis.engine.operator.Operator;
-import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.stateless.StatelessOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.ReferenceJoin}. The table is indexed once, as a chunk in which every row has the same time. */
 public final class ReferenceJoinOperator implements StatelessOperator {
@@ -37,17 +33,26 @@ public final class ReferenceJoinOperator implements StatelessOperator {
     public static Supplier<Operator> compile(PlanNode.ReferenceJoin node, Batch tableRows) {
         JoinCondition condition = JoinCondition.compile(
                 node.input().schema(), node.keys(), node.tableSchema(), node.tableKeys(), node.condition());
-        LookupMatcher.Program program = LookupMatcher.Program.compile(node, node.type(), node.keys(), condition, node.limit());
+        LookupMatcher.Program program =
+                LookupMatcher.Program.compile(node, node.type(), node.keys(), condition, node.limit());
         List<LookupSide.Part> table = tableRows.isEmpty() ? List.of() : List.of(indexTable(node, tableRows));
         return () -> new ReferenceJoinOperator(program, table);
     }
 
     private static LookupSide.Part indexTable(PlanNode.ReferenceJoin node, Batch rows) {
         Column[] columns = new Column[node.tableSchema().size()];
-        Arrays.setAll(columns, index -> index < rows.columns().length ? rows.getColumn(index)
-                : new Column.Ints(IntStream.generate(() -> 1).limit(rows.rowCount()).toArray(), null));
+        Arrays.setAll(
+                columns,
+                index -> index < rows.columns().length
+                        ? rows.getColumn(index)
+                        : new Column.Ints(
+                                IntStream.generate(() -> 1)
+                                        .limit(rows.rowCount())
+                                        .toArray(),
+                                null));
         // A pair has the later result time of its rows, which must be that of the input row.
-        Batch timeless = new Batch(rows.rowCount(), BatchChunks.repeatTime(Timestamps.BEGINNING, rows.rowCount()), columns);
+        Batch timeless =
+                new Batch(rows.rowCount(), BatchChunks.repeatTime(Timestamps.BEGINNING, rows.rowCount()), columns);
         return new LookupSide.Part(new Chunk(timeless, node.tableKeys(), Chunk.NO_TIME_COLUMN), TimeRange.UNBOUNDED);
     }
 

@@ -1,13 +1,13 @@
 package org.australis.engine.join;
 
-import org.jspecify.annotations.Nullable;
-import org.australis.engine.plan.Expression;
-import org.australis.engine.plan.ScalarFunction;
 import java.util.LinkedHashMap;
-import org.australis.core.schema.DataType;
 import java.util.List;
 import java.util.Map;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.PhysicalType;
+import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.ScalarFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds of a right column minus a left column that every pair with regular values satisfies. No pair has a NULL in them. */
 record ValueBand(ValueColumn.Pair columns, double lower, double upper) {
@@ -21,7 +21,10 @@ record ValueBand(ValueColumn.Pair columns, double lower, double upper) {
     static @Nullable ValueBand findBand(Expression condition, int leftCount) {
         Map<ValueColumn.Pair, ValueBand> bands = new LinkedHashMap<>();
         collectBands(condition, leftCount, bands);
-        return bands.values().stream().filter(band -> Double.isFinite(band.getRadius())).findFirst().orElse(null);
+        return bands.values().stream()
+                .filter(band -> Double.isFinite(band.getRadius()))
+                .findFirst()
+                .orElse(null);
     }
 
     /** Returns the band with the inputs exchanged. */
@@ -47,8 +50,11 @@ record ValueBand(ValueColumn.Pair columns, double lower, double upper) {
             default -> null;
         };
         if (band != null) {
-            bands.merge(band.columns, band, (old, added) ->
-                    new ValueBand(old.columns, Math.max(old.lower, added.lower), Math.min(old.upper, added.upper)));
+            bands.merge(
+                    band.columns,
+                    band,
+                    (old, added) -> new ValueBand(
+                            old.columns, Math.max(old.lower, added.lower), Math.min(old.upper, added.upper)));
         }
     }
 
@@ -75,9 +81,15 @@ record ValueBand(ValueColumn.Pair columns, double lower, double upper) {
         if (!(expression instanceof Expression.Call call) || call.function() != ScalarFunction.ANGULAR_SEPARATION) {
             return ValueColumn.Pair.matchDistance(expression, leftCount);
         }
-        ValueColumn.Pair pair = ValueColumn.Pair.matchColumns(call.arguments().get(1), call.arguments().get(3), leftCount);
-        return pair == null || !ValueColumn.haveSameUnit(call.type(), call.arguments().get(1).type()) ? null : new ValueColumn.Pair(
-                new ValueColumn(pair.left().index(), MAX_DECLINATION), new ValueColumn(pair.right().index(), MAX_DECLINATION));
+        ValueColumn.Pair pair = ValueColumn.Pair.matchColumns(
+                call.arguments().get(1), call.arguments().get(3), leftCount);
+        return pair == null
+                        || !ValueColumn.haveSameUnit(
+                                call.type(), call.arguments().get(1).type())
+                ? null
+                : new ValueColumn.Pair(
+                        new ValueColumn(pair.left().index(), MAX_DECLINATION),
+                        new ValueColumn(pair.right().index(), MAX_DECLINATION));
     }
 
     private static Sum splitSum(Expression expression) {
@@ -94,8 +106,10 @@ record ValueBand(ValueColumn.Pair columns, double lower, double upper) {
 
     /** Returns the value of a literal that has the unit of {@code type}, or NaN. */
     private static double readConstant(Expression expression, DataType type) {
-        return expression instanceof Expression.Literal literal && literal.value() != null
-                        && literal.type().physicalType() != PhysicalType.BYTES && ValueColumn.haveSameUnit(literal.type(), type)
+        return expression instanceof Expression.Literal literal
+                        && literal.value() != null
+                        && literal.type().physicalType() != PhysicalType.BYTES
+                        && ValueColumn.haveSameUnit(literal.type(), type)
                 ? Double.parseDouble(literal.value())
                 : Double.NaN;
     }

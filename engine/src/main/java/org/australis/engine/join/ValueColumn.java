@@ -1,12 +1,12 @@
 package org.australis.engine.join;
 
-import org.jspecify.annotations.Nullable;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
-import org.australis.core.batch.Batch;
-import org.australis.core.schema.DataType;
-import org.australis.core.batch.Column;
-import org.australis.core.schema.PhysicalType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A numeric or timestamp column of one join input, read as doubles.
@@ -22,23 +22,32 @@ record ValueColumn(int index, double maxMagnitude) {
         static @Nullable Pair matchColumns(Expression first, Expression second, int leftCount) {
             ValueColumn one = matchColumn(first, 0);
             ValueColumn other = matchColumn(second, 0);
-            if (one == null || other == null || (one.index < leftCount) == (other.index < leftCount)
+            if (one == null
+                    || other == null
+                    || (one.index < leftCount) == (other.index < leftCount)
                     || !haveSameUnit(first.type(), second.type())) {
                 return null;
             }
             ValueColumn right = one.index < leftCount ? other : one;
             double maxMagnitude = Math.min(one.maxMagnitude, other.maxMagnitude);
-            return new Pair(new ValueColumn(Math.min(one.index, other.index), maxMagnitude),
+            return new Pair(
+                    new ValueColumn(Math.min(one.index, other.index), maxMagnitude),
                     new ValueColumn(right.index - leftCount, maxMagnitude));
         }
 
         /** Returns the columns of {@code ABS(a - b)}, or null. */
         static @Nullable Pair matchDistance(Expression expression, int leftCount) {
-            return expression instanceof Expression.Call absolute && absolute.function() == ScalarFunction.ABS
+            return expression instanceof Expression.Call absolute
+                            && absolute.function() == ScalarFunction.ABS
                             && absolute.arguments().getFirst() instanceof Expression.Call difference
                             && difference.function() == ScalarFunction.SUBTRACT
-                            && haveSameUnit(expression.type(), difference.arguments().getFirst().type())
-                    ? matchColumns(difference.arguments().getFirst(), difference.arguments().getLast(), leftCount)
+                            && haveSameUnit(
+                                    expression.type(),
+                                    difference.arguments().getFirst().type())
+                    ? matchColumns(
+                            difference.arguments().getFirst(),
+                            difference.arguments().getLast(),
+                            leftCount)
                     : null;
         }
     }
@@ -52,7 +61,8 @@ record ValueColumn(int index, double maxMagnitude) {
             case DOUBLE -> 1e300;
             default -> 0;
         };
-        Expression source = expression instanceof Expression.Call cast && cast.function() == ScalarFunction.CAST
+        Expression source = expression instanceof Expression.Call cast
+                        && cast.function() == ScalarFunction.CAST
                         && cast.type().kind() == DataType.Kind.DOUBLE
                         && cast.arguments().getFirst().type().physicalType() == PhysicalType.DOUBLE
                 ? cast.arguments().getFirst()
@@ -78,7 +88,8 @@ record ValueColumn(int index, double maxMagnitude) {
         if (column.isNull(row)) {
             return Double.NaN;
         }
-        double value = column instanceof Column.Doubles doubles ? doubles.values()[row]
+        double value = column instanceof Column.Doubles doubles
+                ? doubles.values()[row]
                 : column instanceof Column.Longs longs ? (double) longs.values()[row] : rows.getInts(index)[row];
         return Math.abs(value) <= maxMagnitude ? value : IRREGULAR;
     }

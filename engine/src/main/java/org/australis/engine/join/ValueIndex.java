@@ -1,9 +1,8 @@
 package org.australis.engine.join;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-
-import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 
 /** The rows of each bucket of a {@link Chunk} in the order of one column: regular values, irregular values, then NULLs. */
 final class ValueIndex {

@@ -1,15 +1,15 @@
 package org.australis.engine.join;
 
 import java.util.Arrays;
-import org.australis.core.schema.DataType;
+import java.util.List;
 import java.util.stream.IntStream;
-import org.australis.engine.plan.PlanNode;
-import org.australis.core.schema.Field;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import org.australis.core.batch.Column;
-import java.util.List;
+import org.australis.engine.plan.PlanNode;
 
 /**
  * At most one version of each primary key.
@@ -28,10 +28,15 @@ record VersionRun(Chunk versions, Chunk keyIndex) {
     /** Returns a chunk in the layout of {@link #keyIndex}, which keeps the result times of {@code rows}. */
     static Chunk indexPrimaryKeys(Batch rows, List<Integer> primaryKey) {
         Column[] columns = new Column[primaryKey.size() + 1];
-        Arrays.setAll(columns, index -> index < primaryKey.size()
-                ? rows.getColumn(primaryKey.get(index))
-                : new Column.Ints(IntStream.range(0, rows.rowCount()).toArray(), null));
-        return new Chunk(new Batch(rows.rowCount(), rows.times(), columns), listKeyIndexColumns(primaryKey), Chunk.NO_TIME_COLUMN);
+        Arrays.setAll(
+                columns,
+                index -> index < primaryKey.size()
+                        ? rows.getColumn(primaryKey.get(index))
+                        : new Column.Ints(IntStream.range(0, rows.rowCount()).toArray(), null));
+        return new Chunk(
+                new Batch(rows.rowCount(), rows.times(), columns),
+                listKeyIndexColumns(primaryKey),
+                Chunk.NO_TIME_COLUMN);
     }
 
     /** Compiles the equality of two rows in the layout of {@link #keyIndex}. */

@@ -1,27 +1,27 @@
 package org.australis.engine.join;
 
-import org.australis.core.wire.WireWriter;
-import org.australis.core.schema.DataType;
-import org.australis.engine.plan.PlanNode;
-import org.australis.engine.state.KeyTable;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import java.util.function.Consumer;
-import org.australis.engine.state.BatchChunks;
-import org.australis.engine.expression.ErrorCounter;
 import org.australis.core.wire.WireReader;
-import org.australis.engine.rank.RankOrder;
-import org.australis.core.batch.Column;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.ArrayList;
+import org.australis.core.wire.WireWriter;
+import org.australis.engine.expression.ErrorCounter;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.ScalarFunction;
-import org.australis.core.batch.Batch;
+import org.australis.engine.rank.RankOrder;
+import org.australis.engine.state.BatchChunks;
+import org.australis.engine.state.KeyTable;
 import org.australis.engine.state.PendingRows;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 /**
  * The right rows of a {@link PlanNode.TemporalJoin}, each with the end of its validity as an extra column. Current
@@ -51,12 +51,19 @@ final class VersionTable implements LookupSide {
         Schema left = node.left().schema();
         Schema right = node.right().schema();
         List<Expression> conjuncts = new ArrayList<>(List.of(
-                compareTimes(ScalarFunction.LESS_OR_EQUAL, left.size() + node.rightTimeColumn(), node.leftTime().index()),
+                compareTimes(
+                        ScalarFunction.LESS_OR_EQUAL,
+                        left.size() + node.rightTimeColumn(),
+                        node.leftTime().index()),
                 compareTimes(ScalarFunction.LESS, node.leftTime().index(), left.size() + right.size())));
         if (node.condition() != null) {
             conjuncts.add(node.condition());
         }
-        return JoinCondition.compile(left, node.leftKeys(), right, node.rightKeys(),
+        return JoinCondition.compile(
+                left,
+                node.leftKeys(),
+                right,
+                node.rightKeys(),
                 new Expression.Call(ScalarFunction.AND, conjuncts, DataType.BOOLEAN.withNullable(true)));
     }
 
@@ -71,7 +78,9 @@ final class VersionTable implements LookupSide {
         List<LookupSide.Part> parts = versions.isEmpty() ? new ArrayList<>() : addVersions(versions);
         runs.forEach(run -> parts.add(new LookupSide.Part(run.versions(), TimeRange.UNBOUNDED)));
         lookup.accept(parts);
-        while (runs.size() > 1 && 2L * runs.getLast().versions().getRowCount() >= runs.get(runs.size() - 2).versions().getRowCount()) {
+        while (runs.size() > 1
+                && 2L * runs.getLast().versions().getRowCount()
+                        >= runs.get(runs.size() - 2).versions().getRowCount()) {
             addRun(Batch.concatenate(List.of(removeLastRun(), removeLastRun())));
         }
     }
@@ -90,7 +99,9 @@ final class VersionTable implements LookupSide {
         Chunk successors = VersionRun.indexPrimaryKeys(versions.gather(firstRows, firstRows.length), node.primaryKey());
         runs.forEach(run -> run.endVersions(successors, keyMatcher));
         Batch rows = BatchChunks.extendRows(versions, List.of(new Column.Longs(ends, null)), 0);
-        int[] currentRows = IntStream.range(0, ends.length).filter(row -> ends[row] == Timestamps.END).toArray();
+        int[] currentRows = IntStream.range(0, ends.length)
+                .filter(row -> ends[row] == Timestamps.END)
+                .toArray();
         addRun(rows.gather(currentRows, currentRows.length));
         return indexEndedVersions(rows, ends);
     }
@@ -104,7 +115,9 @@ final class VersionTable implements LookupSide {
             if (ends[row] != Timestamps.END && bitCount > 0) {
                 int exponent = Math.ceilDiv(bitCount, LIFETIME_CLASS_BITS) * LIFETIME_CLASS_BITS;
                 long maxLifetime = exponent >= Long.SIZE - 1 ? Timestamps.END : 1L << exponent;
-                rowsByMaxLifetime.computeIfAbsent(maxLifetime, _ -> new IntArrayList()).add(row);
+                rowsByMaxLifetime
+                        .computeIfAbsent(maxLifetime, _ -> new IntArrayList())
+                        .add(row);
             }
         }
         List<LookupSide.Part> parts = new ArrayList<>();
@@ -128,8 +141,12 @@ final class VersionTable implements LookupSide {
     }
 
     private static Expression compareTimes(ScalarFunction function, int firstColumn, int secondColumn) {
-        return new Expression.Call(function, List.of(new Expression.ColumnReference(firstColumn, DataType.TIMESTAMP),
-                new Expression.ColumnReference(secondColumn, DataType.TIMESTAMP)), DataType.BOOLEAN);
+        return new Expression.Call(
+                function,
+                List.of(
+                        new Expression.ColumnReference(firstColumn, DataType.TIMESTAMP),
+                        new Expression.ColumnReference(secondColumn, DataType.TIMESTAMP)),
+                DataType.BOOLEAN);
     }
 
     @Override
@@ -144,7 +161,10 @@ final class VersionTable implements LookupSide {
     @Override
     public void writeState(WireWriter writer) {
         pendingRows.writeState(writer);
-        BatchChunks.writeBatch(writer, Batch.concatenate(runs.stream().map(VersionRun::selectCurrentVersions).toList()));
+        BatchChunks.writeBatch(
+                writer,
+                Batch.concatenate(
+                        runs.stream().map(VersionRun::selectCurrentVersions).toList()));
     }
 
     @Override

@@ -19,7 +19,8 @@ public final class Monotonicity {
             case PlanNode.Union union -> union.inputs().stream().allMatch(Monotonicity::isMonotonic);
             case PlanNode.IntervalJoin join ->
                 (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
-                        && join.limit() == null && isMonotonic(join.left())
+                        && join.limit() == null
+                        && isMonotonic(join.left())
                         && isMonotonic(join.right());
             default -> false;
         };

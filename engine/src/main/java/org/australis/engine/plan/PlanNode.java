@@ -1,11 +1,11 @@
 package org.australis.engine.plan;
 
-import org.australis.core.time.Timestamps;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** An operator and its inputs. Equal subtrees of one fragment are executed once. */
@@ -303,9 +303,21 @@ public sealed interface PlanNode {
             TimeColumn leftTime,
             TimeColumn rightTime,
             long lower,
-            long upper, @Nullable Expression condition, @Nullable PairLimit limit) implements PlanNode {
-        public IntervalJoin(PlanNode left, PlanNode right, JoinType type, List<Integer> leftKeys, List<Integer> rightKeys,
-                TimeColumn leftTime, TimeColumn rightTime, long lower, long upper, @Nullable Expression condition) {
+            long upper,
+            @Nullable Expression condition,
+            @Nullable PairLimit limit)
+            implements PlanNode {
+        public IntervalJoin(
+                PlanNode left,
+                PlanNode right,
+                JoinType type,
+                List<Integer> leftKeys,
+                List<Integer> rightKeys,
+                TimeColumn leftTime,
+                TimeColumn rightTime,
+                long lower,
+                long upper,
+                @Nullable Expression condition) {
             this(left, right, type, leftKeys, rightKeys, leftTime, rightTime, lower, upper, condition, null);
         }
 
@@ -332,9 +344,18 @@ public sealed interface PlanNode {
      * @param right all rows of a table, also those before the query's start
      * @param rightKeys the columns that must equal {@code leftKeys}; they need not belong to {@code primaryKey}
      */
-    record TemporalJoin(PlanNode left, PlanNode right, JoinType type, List<Integer> leftKeys, List<Integer> rightKeys,
-            TimeColumn leftTime, int rightTimeColumn, List<Integer> primaryKey, @Nullable Expression condition,
-            @Nullable PairLimit limit) implements PlanNode {
+    record TemporalJoin(
+            PlanNode left,
+            PlanNode right,
+            JoinType type,
+            List<Integer> leftKeys,
+            List<Integer> rightKeys,
+            TimeColumn leftTime,
+            int rightTimeColumn,
+            List<Integer> primaryKey,
+            @Nullable Expression condition,
+            @Nullable PairLimit limit)
+            implements PlanNode {
         /** Returns how long after its time a left row and all of its versions have arrived. */
         public long computeProbeDelay() {
             return Math.max(leftTime.maxOffset(), 0);
@@ -362,12 +383,21 @@ public sealed interface PlanNode {
             Schema tableSchema,
             JoinType type,
             List<Integer> keys,
-            List<Integer> tableKeys, @Nullable Expression condition, @Nullable PairLimit limit) implements PlanNode {
+            List<Integer> tableKeys,
+            @Nullable Expression condition,
+            @Nullable PairLimit limit)
+            implements PlanNode {
         /** A column that is TRUE in every row of the table, and so is NULL only for an unmatched input row. */
         public static final Field MATCH_FIELD = new Field("matched", DataType.BOOLEAN);
 
-        public ReferenceJoin(PlanNode input, String table, Schema tableSchema, JoinType type, List<Integer> keys,
-                List<Integer> tableKeys, @Nullable Expression condition) {
+        public ReferenceJoin(
+                PlanNode input,
+                String table,
+                Schema tableSchema,
+                JoinType type,
+                List<Integer> keys,
+                List<Integer> tableKeys,
+                @Nullable Expression condition) {
             this(input, table, tableSchema, type, keys, tableKeys, condition, null);
         }
 

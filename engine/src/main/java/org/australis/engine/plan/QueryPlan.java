@@ -1,7 +1,7 @@
 package org.australis.engine.plan;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,9 @@ public record QueryPlan(
     /** Returns whether a step is a stage with a {@link PlanNode.TemporalJoin}, or the scan of that join's right side. */
     public boolean readsVersions(StageInput step) {
         return step.scan()
-                ? stages.stream().flatMap(stage -> streamVersionScans(stage, stage.root())).anyMatch(step::equals)
+                ? stages.stream()
+                        .flatMap(stage -> streamVersionScans(stage, stage.root()))
+                        .anyMatch(step::equals)
                 : stages.get(step.index()).inputs().stream().anyMatch(input -> input.scan() && readsVersions(input));
     }
 

@@ -8,26 +8,33 @@ import static org.australis.engine.expression.TestExpressions.createCondition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.engine.operator.OperatorHarness;
+import org.australis.engine.operator.RandomRows;
 import org.australis.engine.operator.TestRow;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PairLimit;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.engine.plan.TimeColumn;
+import org.australis.engine.state.BatchChunks;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Compares both join operators with nested loops over random rows. */
+/** Compares the join operators with nested loops over random rows. */
 class JoinOperatorTest {
     private static final Schema SCHEMA = Schema.of(
             new Field("ts", DataType.TIMESTAMP),
@@ -116,6 +123,114 @@ class JoinOperatorTest {
                     TestRow.toBatch(SCHEMA, input));
             OperatorHarness.assertSameRows(actual, TestRow.toBatch(node.schema(), expected));
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource(JoinType.class)
+    void temporalJoinEqualsNestedLoops(JoinType type) {
+        int outputRowCount = 0;
+        for (int seed = 0; seed < 40; seed++) {
+            Random random = new Random(seed);
+            List<Integer> keys = KEY_LISTS.get(seed % KEY_LISTS.size());
+            Expression condition = seed % 3 == 0 ? CONDITION : null;
+            TimeColumn time = drawTimeColumn(random);
+            List<TestRow> left = drawRows(random, time.maxOffset());
+            List<TestRow> versions = TestRow.fromBatch(RowOrder.sort(TestRow.toBatch(
+                    SCHEMA,
+                    drawRows(random, 0).stream()
+                            .filter(row -> row.getValue(1) != null)
+                            .distinct()
+                            .toList())));
+            PlanNode.TemporalJoin node = new PlanNode.TemporalJoin(
+                    new PlanNode.Input(0, SCHEMA),
+                    new PlanNode.Input(1, SCHEMA),
+                    type,
+                    keys,
+                    keys,
+                    time,
+                    0,
+                    List.of(1, 3),
+                    condition,
+                    null);
+
+            List<TestRow> expected = new ArrayList<>();
+            for (TestRow row : left) {
+                Map<List<Object>, TestRow> current = new HashMap<>();
+                versions.stream()
+                        .filter(version -> version.getLong(0) <= row.getLong(0))
+                        .forEach(version -> current.put(RandomRows.extractKey(version, node.primaryKey()), version));
+                expected.addAll(joinDelayedRow(
+                        type,
+                        row,
+                        Math.max(0, time.maxOffset()),
+                        current.values().stream().filter(version -> isPair(row, version, keys, condition))));
+            }
+            Batch actual = OperatorHarness.verifyContract(
+                    LookupJoinOperator.compile(node),
+                    seed,
+                    TestRow.toBatch(SCHEMA, left),
+                    TestRow.toBatch(SCHEMA, versions));
+            OperatorHarness.assertSameRows(actual, TestRow.toBatch(node.schema(), expected));
+            outputRowCount += expected.size();
+        }
+        assertThat(outputRowCount).isGreaterThan(500);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"INNER", "LEFT"})
+    void limitedJoinEqualsNestedLoops(JoinType type) {
+        for (int seed = 0; seed < 40; seed++) {
+            Random random = new Random(seed);
+            List<Integer> keys = KEY_LISTS.get(seed % KEY_LISTS.size());
+            Expression condition = seed % 3 == 0 ? CONDITION : null;
+            PairLimit limit = new PairLimit(
+                    List.of(new PairLimit.Term(createColumn(PAIR_SCHEMA, 4), true, false)), random.nextInt(1, 4));
+            PlanNode.IntervalJoin node = new PlanNode.IntervalJoin(
+                    new PlanNode.Input(0, SCHEMA),
+                    new PlanNode.Input(1, SCHEMA),
+                    type,
+                    keys,
+                    keys,
+                    drawTimeColumn(random),
+                    drawTimeColumn(random),
+                    random.nextInt(-90, -10),
+                    random.nextInt(-10, 40),
+                    condition,
+                    limit);
+            List<TestRow> left = drawRows(random, node.leftTime().maxOffset());
+            Batch right =
+                    TestRow.toBatch(SCHEMA, drawRows(random, node.rightTime().maxOffset()));
+            List<TestRow> rightByValues = TestRow.fromBatch(RowOrder.sort(new Batch(
+                    right.rowCount(), BatchChunks.repeatTime(Long.MIN_VALUE, right.rowCount()), right.columns())));
+
+            List<TestRow> expected = new ArrayList<>();
+            long delay = Math.max(
+                    node.leftTime().maxOffset(), node.upper() + node.rightTime().maxOffset());
+            for (TestRow row : left) {
+                expected.addAll(joinDelayedRow(
+                        type,
+                        row,
+                        delay,
+                        rightByValues.stream()
+                                .filter(other -> other.getLong(0) - row.getLong(0) >= node.lower()
+                                        && other.getLong(0) - row.getLong(0) <= node.upper()
+                                        && isPair(row, other, keys, condition))
+                                .sorted(Comparator.comparingLong(other -> -other.getLong(0)))
+                                .limit(limit.count())));
+            }
+            Batch actual = OperatorHarness.verifyContract(
+                    LookupJoinOperator.compile(node), seed, TestRow.toBatch(SCHEMA, left), right);
+            OperatorHarness.assertSameRows(actual, TestRow.toBatch(node.schema(), expected));
+        }
+    }
+
+    private static List<TestRow> joinDelayedRow(JoinType type, TestRow row, long delay, Stream<TestRow> partners) {
+        return joinByNestedLoops(
+                type,
+                List.of(new TestRow(row.getLong(0) + delay, row.values())),
+                partners.toList(),
+                (_, _) -> true,
+                TestRow::resultTime);
     }
 
     private static TimeColumn drawTimeColumn(Random random) {

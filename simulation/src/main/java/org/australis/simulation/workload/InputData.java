@@ -16,7 +16,7 @@ import org.australis.testkit.SimulatedWorld;
 
 /**
  * The input of a simulation, as a pure function of the seed. Time is cut into ticks of 100 ms from the world's origin.
- * Each site has two streams of {@code events}, and site 0 also has the only stream of {@code notices}.
+ * Each site has two streams of {@code events}, and site 0 also has the only streams of {@code notices} and {@code versions}.
  *
  * <p>Within one cell and any 500 ms, each event has a different bit set in {@code row_mask}. The sum of that column
  * therefore identifies exactly which events an aggregate has counted.
@@ -25,6 +25,7 @@ public record InputData(long seed) {
     public static final long TICK_NANOS = 100 * Timestamps.MILLISECOND;
     public static final String EVENTS = "events";
     public static final String NOTICES = "notices";
+    public static final String VERSIONS = "versions";
     public static final String LABELS = "labels";
     public static final String SCHEMA_SQL = """
             CREATE TABLE events (
@@ -33,6 +34,7 @@ public record InputData(long seed) {
             ) WITH (time_column = 'ts', stream_column = 'stream_id', site_column = 'site');
             CREATE TABLE notices (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, id BIGINT NOT NULL, cell INT NOT NULL)
               WITH (time_column = 'ts', stream_column = 'stream_id');
+            CREATE TABLE versions (ts TIMESTAMP(6), stream_id INT NOT NULL, id BIGINT NOT NULL, cell INT PRIMARY KEY);
             CREATE REFERENCE TABLE labels (cell INT NOT NULL, label VARCHAR NOT NULL);
             """;
 
@@ -44,7 +46,7 @@ public record InputData(long seed) {
     /** Their sum depends on the order of addition unless it is exact. */
     private static final double[] EXTREME_AMOUNTS = {1e16, -1e16, 0.0, -0.0, 1e-9};
 
-    /** Returns {@link #SCHEMA_SQL} with a retention on its tables, unless that is {@code Timestamps.END}. */
+    /** Returns {@link #SCHEMA_SQL} with a retention on its unversioned tables, unless that is {@code Timestamps.END}. */
     public static String formatSchema(long retentionNanos) {
         return retentionNanos == Timestamps.END
                 ? SCHEMA_SQL
@@ -62,7 +64,7 @@ public record InputData(long seed) {
     }
 
     public static List<String> listTables(int site) {
-        return site == 0 ? List.of(EVENTS, NOTICES) : List.of(EVENTS);
+        return site == 0 ? List.of(EVENTS, NOTICES, VERSIONS) : List.of(EVENTS);
     }
 
     public static List<String> listStreams(String table, int site) {

@@ -51,6 +51,31 @@ public enum QueryTemplate {
             SELECT e.id FROM events e WHERE NOT EXISTS (
               SELECT 1 FROM events v WHERE v.cell = e.cell AND v.amount > 80
                 AND v.ts BETWEEN e.ts - INTERVAL '0.15' SECOND AND e.ts + INTERVAL '0.15' SECOND)"""),
+    FULL_WINDOW_JOIN(Shape.CONVEX, 500, """
+            SELECT e.id, n.id AS notice_id FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.5' SECOND)) e
+            FULL JOIN TABLE(TUMBLE(TABLE notices, DESCRIPTOR(ts), INTERVAL '0.5' SECOND)) n USING (window_end, cell)"""),
+    SEMI_JOIN(Shape.CONVEX, 300, """
+            SELECT e.id FROM events e SEMI JOIN events v ON v.cell = e.cell AND v.id <> e.id
+              AND v.ts BETWEEN e.ts - INTERVAL '0.15' SECOND AND e.ts + INTERVAL '0.15' SECOND"""),
+    NEAREST(Shape.CONVEX, 600, """
+            SELECT e.id, n.id AS nearest_id, l.label FROM events e
+            LEFT JOIN LATERAL (
+              SELECT v.id FROM events v WHERE v.cell = e.cell AND v.id <> e.id
+                AND v.ts BETWEEN e.ts - INTERVAL '0.5' SECOND AND e.ts + INTERVAL '0.1' SECOND
+              ORDER BY ABS(v.amount - e.amount) LIMIT 2) n ON TRUE
+            CROSS JOIN LATERAL (SELECT label FROM labels ORDER BY ABS(labels.cell - e.cell) LIMIT 1) l"""),
+    TEMPORAL_JOIN(Shape.CONVEX, Long.MAX_VALUE, """
+            SELECT e.id, v.id AS version_id FROM events e
+            LEFT JOIN versions FOR SYSTEM_TIME AS OF e.ts AS v ON v.cell = e.cell"""),
+    /** With a start, the stage of its temporal join begins earlier than the stages before and after it. */
+    NEAREST_VERSION(Shape.GENERAL, Long.MAX_VALUE, """
+            WITH cells AS (
+              SELECT window_time AS ts, cell FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+              GROUP BY window_start, window_time, cell)
+            SELECT c.ts, SUM(n.id) AS id_sum FROM cells c, LATERAL (
+              SELECT v.id FROM versions FOR SYSTEM_TIME AS OF c.ts AS v
+              WHERE ABS(v.cell - c.cell) <= 1 ORDER BY v.ts LIMIT 1) n
+            GROUP BY c.ts"""),
     /** Its branches read different tables. */
     GROUPED_UNION(Shape.CONVEX, 1000, """
             WITH sightings AS (SELECT ts, cell FROM events WHERE cell < 4 UNION ALL SELECT ts, cell FROM notices)

@@ -55,7 +55,7 @@ public final class Reference {
                 key -> QueryPlanner.plan(SqlText.of(key.getSelect()), InputData.CATALOG, PlannerOptions.DEFAULT));
         Map<String, Batch> referenceTables = Map.of(InputData.LABELS, InputData.createLabels());
         LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, referenceTables, Long.MAX_VALUE));
-        for (String table : List.of(InputData.EVENTS, InputData.NOTICES)) {
+        for (String table : InputData.listTables(0)) {
             query.accept(
                     table,
                     Batch.concatenate(segments.stream()

@@ -1,27 +1,20 @@
 package org.australis.sql.bind;
 
-import org.jspecify.annotations.Nullable;
-import org.australis.sql.logical.Selection;
-import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlSnapshot;
-import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.engine.plan.Expression;
-import org.australis.engine.plan.JoinType;
-import org.australis.sql.function.FunctionTable;
-import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
+import org.australis.sql.logical.Selection;
 import org.australis.sql.parse.SyntaxTree;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause: tables, subqueries, aliases and joins. */
 final class FromBinder {
@@ -30,12 +23,14 @@ final class FromBinder {
 
     private final @Nullable Scope probeScope;
 
-FromBinder(QueryBinder queries) {
-this(queries, null);
-}
+    FromBinder(QueryBinder queries) {
+        this(queries, null);
+    }
 
-/** Creates a binder for the right side of a join. FOR SYSTEM_TIME AS OF can name the columns of {@code probeScope}. */
-FromBinder(QueryBinder queries, @Nullable Scope probeScope) { this.queries = queries; this.probeScope = probeScope;
+    /** Creates a binder for the right side of a join. FOR SYSTEM_TIME AS OF can name the columns of {@code probeScope}. */
+    FromBinder(QueryBinder queries, @Nullable Scope probeScope) {
+        this.queries = queries;
+        this.probeScope = probeScope;
         tree = queries.tree();
     }
 
@@ -57,34 +52,42 @@ FromBinder(QueryBinder queries, @Nullable Scope probeScope) { this.queries = que
             case AS -> applyAlias(bindItem(((SqlCall) node).operand(0)), (SqlCall) node);
             case JOIN -> new JoinBinder(queries, (SqlJoin) node).bindJoin();
             case COLLECTION_TABLE -> new TableFunctionBinder(queries, ((SqlCall) node).operand(0)).bindCall();
-            case LATERAL -> throw tree.createError(node, "LATERAL must be the right side of an inner or LEFT join; write stream LEFT JOIN LATERAL (...) ON TRUE");
-            case SNAPSHOT ->
-                bindSnapshot((SqlSnapshot) node);
+            case LATERAL ->
+                throw tree.createError(
+                        node,
+                        "LATERAL must be the right side of an inner or LEFT join; write stream LEFT JOIN LATERAL (...) ON TRUE");
+            case SNAPSHOT -> bindSnapshot((SqlSnapshot) node);
             default -> FromItem.fromQuery(queries.bindQuery(node), "");
         };
     }
 
     FromItem applyAlias(FromItem item, SqlCall alias) {
-        
+
         List<Scope.Entry> entries = item.scope().listEntries("");
         Schema schema = new Schema(Lists.map(
-                        entries, entry -> new Field(entry.name(), entry.value().type())));
+                entries, entry -> new Field(entry.name(), entry.value().type())));
         List<Expression> values = Lists.map(entries, Scope.Entry::value);
- Relation relation = values.equals(item.scope().listColumns()) ? item.relation()
-    : new Relation.Calc(item.relation(), new Selection(List.of(), values));
- return new FromItem(relation, queries.createAliasScope(schema, alias));
+        Relation relation = values.equals(item.scope().listColumns())
+                ? item.relation()
+                : new Relation.Calc(item.relation(), new Selection(List.of(), values));
+        return new FromItem(relation, queries.createAliasScope(schema, alias));
     }
 
     private FromItem bindSnapshot(SqlSnapshot snapshot) {
         SqlNode period = snapshot.getPeriod();
         FromItem item = new FromBinder(queries).bindItem(snapshot.getTableRef());
-        if (!(item.relation() instanceof Relation.Table table) || table.definition().primaryKey().isEmpty()) {
-            throw tree.createError(snapshot.getTableRef(), "FOR SYSTEM_TIME AS OF needs a table with a PRIMARY KEY; declare one in"
-                    + " CREATE TABLE, name that table here, and put its filters in ON");
+        if (!(item.relation() instanceof Relation.Table table)
+                || table.definition().primaryKey().isEmpty()) {
+            throw tree.createError(
+                    snapshot.getTableRef(),
+                    "FOR SYSTEM_TIME AS OF needs a table with a PRIMARY KEY; declare one in"
+                            + " CREATE TABLE, name that table here, and put its filters in ON");
         }
         if (probeScope == null) {
-            throw tree.createError(snapshot.getTableRef(), "FOR SYSTEM_TIME AS OF needs a stream row to take the time from; write"
-                    + " stream [LEFT] JOIN table FOR SYSTEM_TIME AS OF stream.ts");
+            throw tree.createError(
+                    snapshot.getTableRef(),
+                    "FOR SYSTEM_TIME AS OF needs a stream row to take the time from; write"
+                            + " stream [LEFT] JOIN table FOR SYSTEM_TIME AS OF stream.ts");
         }
         Expression time = new ExpressionBinder(tree, probeScope).bindExpression(period);
         return new FromItem(new Relation.Snapshot(table.definition(), time, tree.getPosition(period)), item.scope());

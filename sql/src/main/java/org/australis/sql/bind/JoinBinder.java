@@ -1,25 +1,31 @@
 package org.australis.sql.bind;
 
-import org.australis.sql.logical.Lists;
-import org.australis.sql.logical.Relation;
+import java.util.List;
+import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.australis.sql.function.FunctionTable;
-import org.australis.engine.plan.Expression;
-import org.australis.sql.syntax.Position;
-import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
-import org.australis.sql.logical.Expressions;
-import org.australis.sql.logical.Selection;
-import java.util.List;
-import org.australis.sql.parse.SyntaxTree;
-
-import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.SqlNodeList;
+import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
+import org.australis.sql.function.FunctionTable;
+import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Lists;
+import org.australis.sql.logical.Relation;
+import org.australis.sql.logical.Selection;
+import org.australis.sql.parse.SyntaxTree;
+import org.australis.sql.syntax.Position;
 
 /** Binds one join of a FROM clause. RIGHT and FULL joins are expressed by LEFT and ANTI joins. */
 final class JoinBinder {
-    private enum Kind { INNER, LEFT, RIGHT, FULL, SEMI, ANTI }
+    private enum Kind {
+        INNER,
+        LEFT,
+        RIGHT,
+        FULL,
+        SEMI,
+        ANTI
+    }
 
     private final QueryBinder queries;
     private final SyntaxTree tree;
@@ -37,7 +43,8 @@ final class JoinBinder {
         }
         kind = switch (join.getJoinType()) {
             case INNER, CROSS, COMMA -> Kind.INNER;
-            case LEFT -> tree.beginsWith(join, "SEMI") ? Kind.SEMI : tree.beginsWith(join, "ANTI") ? Kind.ANTI : Kind.LEFT;
+            case LEFT ->
+                tree.beginsWith(join, "SEMI") ? Kind.SEMI : tree.beginsWith(join, "ANTI") ? Kind.ANTI : Kind.LEFT;
             case RIGHT -> Kind.RIGHT;
             case FULL -> Kind.FULL;
             default -> throw position.createError(join.getJoinType() + " JOIN is not supported; use LEFT JOIN LATERAL");
@@ -46,7 +53,8 @@ final class JoinBinder {
 
     FromItem bindJoin() {
         if (kind != Kind.INNER && join.getCondition() == null) {
-            throw position.createError("a " + kind + " JOIN has no condition; add ON or USING, or ON TRUE after LATERAL");
+            throw position.createError(
+                    "a " + kind + " JOIN has no condition; add ON or USING, or ON TRUE after LATERAL");
         }
         int initialOperatorCount = queries.resolver().getOperatorCount();
         boolean keepsRight = kind == Kind.RIGHT || kind == Kind.FULL;
@@ -56,14 +64,17 @@ final class JoinBinder {
         }
         FromItem right = new FromBinder(queries, keepsRight ? null : left.scope()).bindItem(join.getRight());
         Scope leftScope = left.scope().mapValues(value -> moveColumns(value, 0, keepsRight));
-        Scope rightScope = right.scope().mapValues(
-                value -> moveColumns(value, left.relation().getColumnCount(), kind == Kind.LEFT || kind == Kind.FULL));
+        Scope rightScope = right.scope()
+                .mapValues(value ->
+                        moveColumns(value, left.relation().getColumnCount(), kind == Kind.LEFT || kind == Kind.FULL));
         Scope scope = new Scope(Lists.concatenate(leftScope.entries(), rightScope.entries()), null);
         List<String> commonNames = listUsingNames();
         SqlNode condition = join.getCondition();
-        List<Expression> conjuncts = condition == null ? List.of()
-                : commonNames.isEmpty() ? Expressions.splitConjuncts(new ExpressionBinder(tree, scope).bindCondition(condition))
-                : combineUsingColumns("=", leftScope, rightScope);
+        List<Expression> conjuncts = condition == null
+                ? List.of()
+                : commonNames.isEmpty()
+                        ? Expressions.splitConjuncts(new ExpressionBinder(tree, scope).bindCondition(condition))
+                        : combineUsingColumns("=", leftScope, rightScope);
         if (kind == Kind.FULL) {
             // The plan has two copies of each input.
             queries.resolver().countOperators(queries.resolver().getOperatorCount() - initialOperatorCount, position);
@@ -76,13 +87,19 @@ final class JoinBinder {
             return new FromItem(relation, scope);
         }
         Scope commonSource = kind == Kind.RIGHT ? rightScope : leftScope;
-        return prependCommonColumns(new FromItem(relation, scope), commonNames, kind == Kind.FULL
-                ? combineUsingColumns("COALESCE", leftScope, rightScope)
-                : Lists.map(commonNames, name -> commonSource.getEntry("", name).value()));
+        return prependCommonColumns(
+                new FromItem(relation, scope),
+                commonNames,
+                kind == Kind.FULL
+                        ? combineUsingColumns("COALESCE", leftScope, rightScope)
+                        : Lists.map(
+                                commonNames,
+                                name -> commonSource.getEntry("", name).value()));
     }
 
     /** Returns a relation with {@code columns}, the left and then the right ones, or only the left ones for SEMI and ANTI. */
-    private Relation createRelation(Relation left, Relation right, List<Expression> conjuncts, List<Expression> columns) {
+    private Relation createRelation(
+            Relation left, Relation right, List<Expression> conjuncts, List<Expression> columns) {
         JoinType type = switch (kind) {
             case INNER -> JoinType.INNER;
             case LEFT, RIGHT, FULL -> JoinType.LEFT;
@@ -91,19 +108,26 @@ final class JoinBinder {
         };
         Relation.Join written = new Relation.Join(left, right, type, conjuncts, position);
         if (kind == Kind.RIGHT) {
-            return new Relation.Calc(written.swapInputs(type), new Selection(List.of(), Lists.map(columns, written::swapColumns)));
+            return new Relation.Calc(
+                    written.swapInputs(type), new Selection(List.of(), Lists.map(columns, written::swapColumns)));
         }
         if (kind != Kind.FULL) {
             return written;
         }
-        List<Expression> padded = Lists.map(columns, column -> Expressions.referencesOnly(column, index -> index < left.getColumnCount())
-                ? new Expression.Literal(null, column.type()) : written.swapColumns(column));
-        return new Relation.Union(List.of(new Relation.Calc(written, new Selection(List.of(), columns)),
+        List<Expression> padded = Lists.map(
+                columns,
+                column -> Expressions.referencesOnly(column, index -> index < left.getColumnCount())
+                        ? new Expression.Literal(null, column.type())
+                        : written.swapColumns(column));
+        return new Relation.Union(List.of(
+                new Relation.Calc(written, new Selection(List.of(), columns)),
                 new Relation.Calc(written.swapInputs(JoinType.ANTI), new Selection(List.of(), padded))));
     }
 
     private List<SqlNode> listUsingNodes() {
-        return join.getConditionType() == JoinConditionType.USING && join.getCondition() instanceof SqlNodeList names ? names : List.of();
+        return join.getConditionType() == JoinConditionType.USING && join.getCondition() instanceof SqlNodeList names
+                ? names
+                : List.of();
     }
 
     private List<String> listUsingNames() {
@@ -114,25 +138,48 @@ final class JoinBinder {
     private List<Expression> combineUsingColumns(String function, Scope left, Scope right) {
         return Lists.map(listUsingNodes(), node -> {
             String name = ((SqlIdentifier) node).names.getLast();
-            return tree.getPosition(node).locateErrors(() -> FunctionTable.bindCall(
-                    function, List.of(left.getEntry("", name).value(), right.getEntry("", name).value())));
+            return tree.getPosition(node)
+                    .locateErrors(() -> FunctionTable.bindCall(
+                            function,
+                            List.of(
+                                    left.getEntry("", name).value(),
+                                    right.getEntry("", name).value())));
         });
     }
 
     /** Adds an unqualified column for each USING name. They come first in the scope, and hide the inputs' columns. */
     private static FromItem prependCommonColumns(FromItem item, List<String> names, List<Expression> values) {
         List<Expression> columns = item.scope().listColumns();
-        Scope common = new Scope(Lists.map(Lists.createRange(0, names.size()), index -> new Scope.Entry("",
-                item.scope().entries().stream().map(Scope.Entry::name).filter(names.get(index)::equalsIgnoreCase).findFirst().orElseThrow(),
-                new Expression.ColumnReference(columns.size() + index, values.get(index).type()), false)), null);
-        List<Scope.Entry> others = Lists.map(item.scope().entries(), entry -> common.findEntry("", entry.name()) == null
-                ? entry : new Scope.Entry(entry.qualifier(), entry.name(), entry.value(), true));
-        return new FromItem(new Relation.Calc(item.relation(), new Selection(List.of(), Lists.concatenate(columns, values))),
+        Scope common = new Scope(
+                Lists.map(
+                        Lists.createRange(0, names.size()),
+                        index -> new Scope.Entry(
+                                "",
+                                item.scope().entries().stream()
+                                        .map(Scope.Entry::name)
+                                        .filter(names.get(index)::equalsIgnoreCase)
+                                        .findFirst()
+                                        .orElseThrow(),
+                                new Expression.ColumnReference(
+                                        columns.size() + index,
+                                        values.get(index).type()),
+                                false)),
+                null);
+        List<Scope.Entry> others = Lists.map(
+                item.scope().entries(),
+                entry -> common.findEntry("", entry.name()) == null
+                        ? entry
+                        : new Scope.Entry(entry.qualifier(), entry.name(), entry.value(), true));
+        return new FromItem(
+                new Relation.Calc(item.relation(), new Selection(List.of(), Lists.concatenate(columns, values))),
                 new Scope(Lists.concatenate(common.entries(), others), null));
     }
 
     private static Expression moveColumns(Expression value, int distance, boolean isNullExtended) {
-        return Expressions.replaceColumns(value, column -> new Expression.ColumnReference(
-                column.index() + distance, column.type().withNullable(column.type().nullable() || isNullExtended)));
+        return Expressions.replaceColumns(
+                value,
+                column -> new Expression.ColumnReference(
+                        column.index() + distance,
+                        column.type().withNullable(column.type().nullable() || isNullExtended)));
     }
 }

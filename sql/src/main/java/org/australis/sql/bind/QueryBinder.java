@@ -65,12 +65,14 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
     }
 
     /** Returns the names that {@code AS t} or {@code AS t (a, b)} gives to the columns of {@code schema}. */
- Scope createAliasScope(Schema schema, SqlCall alias) {
-   return Scope.fromSchema(alias.<SqlIdentifier>operand(1).getSimple(), renameColumns(schema, alias.getOperandList().subList(2, alias.operandCount())));
- }
+    Scope createAliasScope(Schema schema, SqlCall alias) {
+        return Scope.fromSchema(
+                alias.<SqlIdentifier>operand(1).getSimple(),
+                renameColumns(schema, alias.getOperandList().subList(2, alias.operandCount())));
+    }
 
- /** Applies a column list, as in {@code t (a, b)}. */
- private Schema renameColumns(Schema schema, List<SqlNode> names) {
+    /** Applies a column list, as in {@code t (a, b)}. */
+    private Schema renameColumns(Schema schema, List<SqlNode> names) {
         if (names.isEmpty()) {
             return schema;
         }

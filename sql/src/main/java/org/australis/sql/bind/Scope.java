@@ -53,11 +53,12 @@ record Scope(List<Entry> entries, @Nullable Scope outer) {
     }
 
     /** Returns a reference to each column of the relation that this scope names, by ascending index. */
- List<Expression> listColumns() {
- return List.copyOf(Expressions.collectColumns(Lists.map(entries, Entry::value)).values());
- }
+    List<Expression> listColumns() {
+        return List.copyOf(
+                Expressions.collectColumns(Lists.map(entries, Entry::value)).values());
+    }
 
- List<Entry> listEntries(String qualifier) {
+    List<Entry> listEntries(String qualifier) {
         return Lists.filter(entries, entry -> entry.isVisibleThrough(qualifier));
     }
 

@@ -10,7 +10,6 @@ import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.sql.function.FunctionTable;
 import org.australis.sql.logical.Expressions;
-import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 import org.australis.sql.parse.SyntaxTree;
@@ -43,19 +42,20 @@ final class WhereBinder {
         if (conjuncts.isEmpty()) {
             return relation;
         }
-        
+
         return new Relation.Calc(relation, new Selection(conjuncts, from.scope().listColumns()));
     }
 
     /** Binds a subquery that can name the columns of {@code outer}. {@code clause} is for error messages. */
- Subquery bindSubquery(FromItem outer, SqlNode query, String clause) {
+    Subquery bindSubquery(FromItem outer, SqlNode query, String clause) {
         if (!(query instanceof SqlSelect select)
                 || select.getGroup() != null
                 || select.getHaving() != null
                 || select.getQualify() != null) {
             throw tree.createError(
                     query,
-                    "a subquery in " + clause + " must be a plain SELECT ... FROM ... WHERE; move grouping, ordering and set"
+                    "a subquery in " + clause
+                            + " must be a plain SELECT ... FROM ... WHERE; move grouping, ordering and set"
                             + " operations into its FROM clause");
         }
         FromItem inner = new FromBinder(queries, outer.scope()).bindFromClause(select);
@@ -66,8 +66,8 @@ final class WhereBinder {
         List<Expression> conjuncts = bindScalarConjuncts(select, scope);
         // Binding the items refuses aggregates, with which the subquery would always have a row.
         List<SelectItem> items = SelectItem.bindItems(tree, select, scope, new ExpressionBinder(tree, scope));
-return new Subquery(new FromItem(applySubqueryTests(select, inner), inner.scope()), scope, conjuncts, items);
-}
+        return new Subquery(new FromItem(applySubqueryTests(select, inner), inner.scope()), scope, conjuncts, items);
+    }
 
     private List<Expression> bindScalarConjuncts(SqlSelect select, Scope scope) {
         ExpressionBinder binder = new ExpressionBinder(tree, scope);
@@ -95,9 +95,9 @@ return new Subquery(new FromItem(applySubqueryTests(select, inner), inner.scope(
             throw tree.createError(call, "NOT IN with a subquery is not supported; use NOT EXISTS");
         }
         SqlNode query = call.getOperandList().getLast();
-Subquery subquery = bindSubquery(outer, query, "WHERE");
-List<Expression> conjuncts = new ArrayList<>(subquery.conjuncts());
-List<SelectItem> items = subquery.items();
+        Subquery subquery = bindSubquery(outer, query, "WHERE");
+        List<Expression> conjuncts = new ArrayList<>(subquery.conjuncts());
+        List<SelectItem> items = subquery.items();
         if (!isExists) {
             if (items.size() != 1) {
                 throw tree.createError(query, "the subquery of IN must have one column, but has " + items.size());
@@ -108,8 +108,7 @@ List<SelectItem> items = subquery.items();
                             "=", List.of(value, items.getFirst().value()))));
         }
         JoinType type = test.isNegated() ? JoinType.ANTI : JoinType.SEMI;
-        return new Relation.Join(
-                outer.relation(), subquery.from().relation(), type, conjuncts, tree.getPosition(call));
+        return new Relation.Join(outer.relation(), subquery.from().relation(), type, conjuncts, tree.getPosition(call));
     }
 
     private static List<SqlNode> listConjuncts(SqlSelect select) {

@@ -1,6 +1,5 @@
 package org.australis.sql.explain;
 
-import org.australis.engine.plan.PairLimit;
 import static org.australis.core.value.Durations.formatDuration;
 import static org.australis.sql.explain.ExpressionFormatter.formatExpression;
 
@@ -13,6 +12,7 @@ import org.australis.core.schema.Schema;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.OrderedCall;
+import org.australis.engine.plan.PairLimit;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.Ranking;
 import org.australis.engine.plan.RowFrame;
@@ -98,14 +98,21 @@ final class OperatorFormatter {
             }
             case PlanNode.IntervalJoin join -> addIntervalJoin(join);
             case PlanNode.TemporalJoin join -> {
- attributes.add(join.type().name());
- addAttribute("as of", input.getField(join.leftTime().index()).name());
- addAttribute("primary key", formatColumns(join.right().schema(), join.primaryKey()));
- addJoinCondition(input, join.leftKeys(), join.right().schema(), join.rightKeys(), join.condition(), join.limit());
- }
- case PlanNode.ReferenceJoin join -> {
+                attributes.add(join.type().name());
+                addAttribute("as of", input.getField(join.leftTime().index()).name());
+                addAttribute("primary key", formatColumns(join.right().schema(), join.primaryKey()));
+                addJoinCondition(
+                        input,
+                        join.leftKeys(),
+                        join.right().schema(),
+                        join.rightKeys(),
+                        join.condition(),
+                        join.limit());
+            }
+            case PlanNode.ReferenceJoin join -> {
                 attributes.add(join.type() + " " + join.table());
-                addJoinCondition(input, join.keys(), join.tableSchema(), join.tableKeys(), join.condition(), join.limit());
+                addJoinCondition(
+                        input, join.keys(), join.tableSchema(), join.tableKeys(), join.condition(), join.limit());
             }
         }
     }
@@ -126,15 +133,20 @@ final class OperatorFormatter {
             List<Integer> leftKeys,
             Schema right,
             List<Integer> rightKeys,
-            @Nullable Expression condition, @Nullable PairLimit limit) {
+            @Nullable Expression condition,
+            @Nullable PairLimit limit) {
         addAttribute("left keys", formatColumns(left, leftKeys));
         addAttribute("right keys", formatColumns(right, rightKeys));
         Schema pair = new Schema(qualifyFields("left.", left)).append(qualifyFields("right.", right));
- addCondition("on", condition, pair);
- if (limit != null) {
- addList("order", limit.order(), term -> formatExpression(term.value(), pair) + formatDirection(term.descending(), term.nullsFirst()));
- addAttribute("limit", String.valueOf(limit.count()));
- }
+        addCondition("on", condition, pair);
+        if (limit != null) {
+            addList(
+                    "order",
+                    limit.order(),
+                    term -> formatExpression(term.value(), pair)
+                            + formatDirection(term.descending(), term.nullsFirst()));
+            addAttribute("limit", String.valueOf(limit.count()));
+        }
     }
 
     private static List<Field> qualifyFields(String prefix, Schema schema) {
@@ -157,13 +169,12 @@ final class OperatorFormatter {
     }
 
     private static String formatSortKey(Schema input, SortKey key) {
-        return input.getField(key.column()).name()
-                + formatDirection(key.descending(), key.nullsFirst());
- }
+        return input.getField(key.column()).name() + formatDirection(key.descending(), key.nullsFirst());
+    }
 
- private static String formatDirection(boolean descending, boolean nullsFirst) {
- return (descending ? " DESC" : "") + (nullsFirst ? " NULLS FIRST" : "");
- }
+    private static String formatDirection(boolean descending, boolean nullsFirst) {
+        return (descending ? " DESC" : "") + (nullsFirst ? " NULLS FIRST" : "");
+    }
 
     private void addWindow(Schema input, int timeColumn, long slide, long size, boolean cumulative) {
         addAttribute("time", input.getField(timeColumn).name());

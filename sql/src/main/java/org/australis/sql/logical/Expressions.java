@@ -30,12 +30,15 @@ public final class Expressions {
     }
 
     /** Returns an expression that is NULL if {@code marker} is, and otherwise {@code value}. */
- public static Expression createNullUnlessPresent(Expression value, Expression marker) {
-   DataType type = value.type().withNullable(true);
-   return new Call(ScalarFunction.CASE, List.of(createPredicate(ScalarFunction.IS_NOT_NULL, marker), value, new Expression.Literal(null, type)), type);
- }
+    public static Expression createNullUnlessPresent(Expression value, Expression marker) {
+        DataType type = value.type().withNullable(true);
+        return new Call(
+                ScalarFunction.CASE,
+                List.of(createPredicate(ScalarFunction.IS_NOT_NULL, marker), value, new Expression.Literal(null, type)),
+                type);
+    }
 
- public static List<Expression> splitConjuncts(Expression predicate) {
+    public static List<Expression> splitConjuncts(Expression predicate) {
         if (predicate instanceof Call call && call.function() == ScalarFunction.AND) {
             return call.arguments().stream()
                     .flatMap(argument -> splitConjuncts(argument).stream())

@@ -1,11 +1,11 @@
 package org.australis.sql.logical;
 
-import org.australis.engine.plan.PairLimit;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.australis.core.schema.TableDefinition;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
+import org.australis.engine.plan.PairLimit;
 import org.australis.engine.plan.PlanNode;
 import org.australis.sql.syntax.Position;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +132,14 @@ public sealed interface Relation {
     }
 
     /** A join. In {@code conjuncts} and {@code limit}, the right input's columns follow the left input's. */
-    record Join(Relation left, Relation right, JoinType type, List<Expression> conjuncts, @Nullable PairLimit limit, Position position) implements Relation {
+    record Join(
+            Relation left,
+            Relation right,
+            JoinType type,
+            List<Expression> conjuncts,
+            @Nullable PairLimit limit,
+            Position position)
+            implements Relation {
         public Join(Relation left, Relation right, JoinType type, List<Expression> conjuncts, Position position) {
             this(left, right, type, conjuncts, null, position);
         }
@@ -143,20 +150,28 @@ public sealed interface Relation {
 
         /** Returns the limit with {@code mapper} applied to its terms. */
         public @Nullable PairLimit mapLimit(UnaryOperator<Expression> mapper) {
-            return limit == null ? null : new PairLimit(Lists.map(limit.order(),
-                term -> new PairLimit.Term(mapper.apply(term.value()), term.descending(), term.nullsFirst())), limit.count());
+            return limit == null
+                    ? null
+                    : new PairLimit(
+                            Lists.map(
+                                    limit.order(),
+                                    term -> new PairLimit.Term(
+                                            mapper.apply(term.value()), term.descending(), term.nullsFirst())),
+                            limit.count());
         }
 
         /** Restates an expression over the columns of both inputs for the result of {@link #swapInputs}. */
         public Expression swapColumns(Expression expression) {
             int leftCount = left.getColumnCount();
             int rightCount = right.getColumnCount();
-            return Expressions.mapColumnIndexes(expression, index -> index < leftCount ? index + rightCount : index - leftCount);
+            return Expressions.mapColumnIndexes(
+                    expression, index -> index < leftCount ? index + rightCount : index - leftCount);
         }
 
         /** Returns a join of the exchanged inputs with the same condition and no limit. */
         public Join swapInputs(JoinType newType) {
-            return new Join(/* left= */ right, /* right= */ left, newType, Lists.map(conjuncts, this::swapColumns), position);
+            return new Join(
+                    /* left= */ right, /* right= */ left, newType, Lists.map(conjuncts, this::swapColumns), position);
         }
 
         @Override

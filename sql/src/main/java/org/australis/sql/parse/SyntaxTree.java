@@ -59,11 +59,11 @@ public final class SyntaxTree {
     }
 
     /** Returns whether the source token at the position of {@code node} is {@code keyword}. */
- public boolean beginsWith(SqlNode node, String keyword) {
-   return getToken(node.getParserPosition()).matches(keyword);
- }
+    public boolean beginsWith(SqlNode node, String keyword) {
+        return getToken(node.getParserPosition()).matches(keyword);
+    }
 
- public AustralisException createError(SqlNode node, String cause) {
+    public AustralisException createError(SqlNode node, String cause) {
         return getPosition(node).createError(cause);
     }
 

@@ -101,16 +101,18 @@ final class TokenRewriter {
     }
 
     private void rewriteWord(Token token) {
- if (cursor.peekToken().matches("JOIN") && !previousWord.equals(".") && !previousWord.equals("AS")) {
-   if (token.matches("ASOF")) {
-     throw token.position().createError("ASOF JOIN is not supported; use FOR SYSTEM_TIME AS OF, or JOIN LATERAL (... ORDER BY ts DESC LIMIT 1)");
-   }
-   if (token.matches("SEMI") || token.matches("ANTI")) {
-     cursor.expectToken("JOIN");
-     appendLine(token, previousWord.equals("LEFT") ? "JOIN" : "LEFT JOIN");
-     return;
-   }
- }
+        if (cursor.peekToken().matches("JOIN") && !previousWord.equals(".") && !previousWord.equals("AS")) {
+            if (token.matches("ASOF")) {
+                throw token.position()
+                        .createError(
+                                "ASOF JOIN is not supported; use FOR SYSTEM_TIME AS OF, or JOIN LATERAL (... ORDER BY ts DESC LIMIT 1)");
+            }
+            if (token.matches("SEMI") || token.matches("ANTI")) {
+                cursor.expectToken("JOIN");
+                appendLine(token, previousWord.equals("LEFT") ? "JOIN" : "LEFT JOIN");
+                return;
+            }
+        }
         if (previousWord.equals(".") || needsQuotes(token)) {
             appendLine(token, quoteText(token.text(), "\""));
             return;

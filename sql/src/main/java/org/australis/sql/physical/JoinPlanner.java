@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
@@ -30,19 +31,27 @@ final class JoinPlanner {
     }
 
     PlanNode planJoin(Relation.Join join, Selection request) {
+        Relation.Calc reordered = JoinOrder.reorderInputs(join, request);
+        if (reordered != null) {
+            return planner.planRelation(reordered.input(), reordered.selection());
+        }
         if (isLookupTable(join.left()) && !isLookupTable(join.right())) {
             return planSwappedJoin(join, request);
         }
         JoinConjuncts conjuncts = JoinConjuncts.classifyConjuncts(join, request.conjuncts());
         Selection output = new Selection(conjuncts.above(), request.projections());
-        return isLookupTable(join.right()) ? new LookupJoinPlanner(planner).planJoin(join, conjuncts, output)
+        return isLookupTable(join.right())
+                ? new LookupJoinPlanner(planner).planJoin(join, conjuncts, output)
                 : planIntervalJoin(join, conjuncts, output);
     }
 
     /** Returns whether a relation selects from a reference table or from a snapshot of a versioned table. */
- static boolean isLookupTable(Relation relation) {
+    static boolean isLookupTable(Relation relation) {
         return relation instanceof Relation.Calc calc
-                ? isLookupTable(calc.input()) : relation instanceof Relation.Snapshot || (relation instanceof Relation.Table table && table.definition().reference());
+                ? isLookupTable(calc.input())
+                : relation instanceof Relation.Snapshot
+                        || (relation instanceof Relation.Table table
+                                && table.definition().reference());
     }
 
     private PlanNode planSwappedJoin(Relation.Join join, Selection request) {
@@ -52,8 +61,8 @@ final class JoinPlanner {
                             "a reference table cannot be the outer side of a join, of LATERAL or of EXISTS, because its unmatched"
                                     + " rows are never known; put the stream on that side");
         }
-return planJoin(join.swapInputs(JoinType.INNER), request.mapExpressions(join::swapColumns));
-}
+        return planJoin(join.swapInputs(JoinType.INNER), request.mapExpressions(join::swapColumns));
+    }
 
     private PlanNode planIntervalJoin(Relation.Join join, JoinConjuncts conjuncts, Selection output) {
         int leftCount = join.left().getColumnCount();
@@ -72,7 +81,8 @@ return planJoin(join.swapInputs(JoinType.INNER), request.mapExpressions(join::sw
                 residual.add(conjunct);
             }
         }
-        List<Expression> later = Lists.concatenate(residual, Lists.concatenate(join.listOrderValues(), output.listExpressions()));
+        List<Expression> later =
+                Lists.concatenate(residual, Lists.concatenate(join.listOrderValues(), output.listExpressions()));
         InputColumns leftColumns = new InputColumns(
                 leftCount,
                 later,
@@ -114,7 +124,8 @@ return planJoin(join.swapInputs(JoinType.INNER), request.mapExpressions(join::sw
                 planner.requireTimeColumn(inputs.getLast(), interval.rightColumn(), "a join", join.position()),
                 interval.lower(),
                 interval.upper(),
-                Expressions.combineConjuncts(Lists.map(residual, remap)), join.mapLimit(remap));
+                Expressions.combineConjuncts(Lists.map(residual, remap)),
+                join.mapLimit(remap));
         return applySelection(node, output.mapExpressions(remap));
     }
 
@@ -133,13 +144,19 @@ return planJoin(join.swapInputs(JoinType.INNER), request.mapExpressions(join::sw
                     ScalarFunction.OR,
                     Lists.map(sides, side -> Expressions.combineOperands(ScalarFunction.AND, side.conjuncts()))));
         }
+        List<Expression> expressions = Lists.concatenate(
+                sides.getFirst().listExpressions(), sides.getLast().listExpressions());
+        // COALESCE(a.ts, b.ts) is a time column only if it is computed within each branch of a FULL join.
+        List<Expression> times = Lists.filter(
+                expressions,
+                value -> left.input() instanceof Relation.Union && value.type().kind() == DataType.Kind.TIMESTAMP);
         InputColumns columns = new InputColumns(
-                left.input().getColumnCount(),
-                Lists.concatenate(
-                        sides.getFirst().listExpressions(), sides.getLast().listExpressions()),
-                List.of());
+                left.input().getColumnCount(), Lists.filter(expressions, value -> !times.contains(value)), times);
+        UnaryOperator<Expression> remap = value -> times.contains(value)
+                ? new Expression.ColumnReference(columns.getIndex(value), value.type())
+                : columns.mapExpression(value);
         PlanNode shared = planner.planRelation(left.input(), columns.createSelection(sharedConjuncts));
-        return Lists.map(sides, side -> applySelection(shared, side.mapExpressions(columns::mapExpression)));
+        return Lists.map(sides, side -> applySelection(shared, side.mapExpressions(remap)));
     }
 
     /** Returns the narrowest interval that the stated ones and the relations within each input imply together. */

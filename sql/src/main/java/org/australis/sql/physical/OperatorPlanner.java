@@ -54,7 +54,8 @@ public final class OperatorPlanner {
             case Relation.OrderedOver over -> new OrderedOverPlanner(this).planOver(over, request);
             case Relation.Aggregate aggregate -> new AggregatePlanner(this).planAggregate(aggregate, request);
             case Relation.Join join -> new JoinPlanner(this).planJoin(join, request);
- case Relation.Snapshot snapshot -> throw new IllegalArgumentException(snapshot + " is not the right input of a join");
+            case Relation.Snapshot snapshot ->
+                throw new IllegalArgumentException(snapshot + " is not the right input of a join");
         };
     }
 
@@ -66,10 +67,10 @@ public final class OperatorPlanner {
     }
 
     PlanNode addInput(TableDefinition table) {
- return new PlanNode.Input(Lists.addIfAbsent(tables, table), table.schema());
- }
+        return new PlanNode.Input(Lists.addIfAbsent(tables, table), table.schema());
+    }
 
- void addReferenceTable(String name) {
+    void addReferenceTable(String name) {
         Lists.addIfAbsent(referenceTables, name);
     }
 

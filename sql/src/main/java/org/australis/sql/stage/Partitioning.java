@@ -98,11 +98,13 @@ final class Partitioning {
             case PlanNode.WindowAggregate aggregate -> findKey(aggregate.keys(), column - WINDOW_COLUMN_COUNT);
             case PlanNode.GroupAggregate aggregate -> findKey(aggregate.keys(), column);
             case PlanNode.TemporalJoin join -> {
- // All versions of a key must reach one partition.
- int index = join.leftKeys().indexOf(column);
- yield index >= 0 && join.primaryKey().contains(join.rightKeys().get(index)) ? List.of(column, join.rightKeys().get(index)) : null;
- }
- case PlanNode.IntervalJoin join -> {
+                // All versions of a key must reach one partition.
+                int index = join.leftKeys().indexOf(column);
+                yield index >= 0 && join.primaryKey().contains(join.rightKeys().get(index))
+                        ? List.of(column, join.rightKeys().get(index))
+                        : null;
+            }
+            case PlanNode.IntervalJoin join -> {
                 int index = join.leftKeys().indexOf(column);
                 if (index < 0 && join.type() == JoinType.INNER) {
                     index = join.rightKeys()

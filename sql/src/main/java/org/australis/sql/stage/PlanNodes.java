@@ -89,9 +89,21 @@ final class PlanNodes {
                         join.leftTime(),
                         join.rightTime(),
                         join.lower(),
-                        join.upper(), join.condition(), join.limit());
- case PlanNode.TemporalJoin join -> new PlanNode.TemporalJoin(input, inputs.getLast(), join.type(), join.leftKeys(), join.rightKeys(),
-  join.leftTime(), join.rightTimeColumn(), join.primaryKey(), join.condition(), join.limit());
+                        join.upper(),
+                        join.condition(),
+                        join.limit());
+            case PlanNode.TemporalJoin join ->
+                new PlanNode.TemporalJoin(
+                        input,
+                        inputs.getLast(),
+                        join.type(),
+                        join.leftKeys(),
+                        join.rightKeys(),
+                        join.leftTime(),
+                        join.rightTimeColumn(),
+                        join.primaryKey(),
+                        join.condition(),
+                        join.limit());
             case PlanNode.ReferenceJoin join ->
                 new PlanNode.ReferenceJoin(
                         input,
@@ -100,7 +112,8 @@ final class PlanNodes {
                         join.type(),
                         join.keys(),
                         join.tableKeys(),
-                        join.condition(), join.limit());
+                        join.condition(),
+                        join.limit());
         };
     }
 

@@ -68,6 +68,14 @@ final class StageBuilder {
         if (node instanceof PlanNode.TopN topN && PlanNodes.isScan(topN.input())) {
             return splitTopN(topN, inputKeys.getFirst());
         }
+        if (node instanceof PlanNode.TemporalJoin join) {
+            // The versions have their own start and set no deadline, so no other operator may share their scan.
+            Subtree left = attachInput(join.left(), inputKeys.getFirst());
+            PlanNode versions = addPort(
+                    planner.addScan(join.right(), 0, inputKeys.getLast()),
+                    join.right().schema());
+            return stackOperator(join, List.of(left, new Subtree(versions, 0)));
+        }
         PlanNode shared = PlanNodes.findSharedInput(node);
         List<Integer> sharedKeys = Partitioning.traceSharedKeys(node, keys);
         if (shared != null && sharedKeys != null) {

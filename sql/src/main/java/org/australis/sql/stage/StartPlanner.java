@@ -64,9 +64,11 @@ final class StartPlanner {
             when window.omitsEarlyWindows() -> computeColumnLookback(window.input(), window.timeColumn(), 0);
             case PlanNode.WindowAggregate window
             when window.omitsEarlyWindows() -> computeColumnLookback(window.input(), window.timeColumn(), 0);
-            case PlanNode.TemporalJoin join -> Timestamps.add(outputLookback,
- computeColumnLookback(join.left(), join.leftTime().index(), join.computeProbeDelay()));
- default -> Timestamps.add(outputLookback, times.computeLookback(node));
+            case PlanNode.TemporalJoin join ->
+                Timestamps.add(
+                        outputLookback,
+                        computeColumnLookback(join.left(), join.leftTime().index(), join.computeProbeDelay()));
+            default -> Timestamps.add(outputLookback, times.computeLookback(node));
         };
         return node.inputs().stream()
                 .mapToLong(input -> computeInputLookback(input, lookback))
@@ -113,7 +115,8 @@ final class StartPlanner {
             case PlanNode.IntervalJoin _, PlanNode.ReferenceJoin _, PlanNode.TemporalJoin _
             when port == 0 -> mapKeys(keys, key -> key < leftCount ? key : NO_COLUMN);
             case PlanNode.IntervalJoin join
-            when join.type() == JoinType.INNER && join.limit() == null -> mapKeys(keys, key -> key >= leftCount ? key - leftCount : NO_COLUMN);
+            when join.type() == JoinType.INNER && join.limit() == null ->
+                mapKeys(keys, key -> key >= leftCount ? key - leftCount : NO_COLUMN);
             case PlanNode.OrderedOver over -> restrictKeys(over.keys(), keys);
             case PlanNode.TopN topN -> restrictKeys(topN.keys(), keys);
             case PlanNode.Over over ->

@@ -1,11 +1,11 @@
 package org.australis.sql.statement;
 
-import org.australis.sql.logical.Lists;
-import org.australis.sql.syntax.Token;
 import java.util.ArrayList;
-import org.australis.core.schema.Schema;
-import org.australis.sql.syntax.Position;
 import java.util.List;
+import org.australis.core.schema.Schema;
+import org.australis.sql.logical.Lists;
+import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.Token;
 import org.australis.sql.syntax.TokenCursor;
 
 /** Collects the PRIMARY KEY of a CREATE TABLE, which follows a column's type or is an item of the column list. */
@@ -40,10 +40,12 @@ final class PrimaryKeyClause {
         for (Token name : names) {
             int index = schema.indexOf(name.text());
             if (index < 0) {
-                throw name.position().createError("PRIMARY KEY column " + name.formatForMessage() + " is not a column of the table");
+                throw name.position()
+                        .createError("PRIMARY KEY column " + name.formatForMessage() + " is not a column of the table");
             }
             if (index == timeColumn) {
-                throw name.position().createError("the time column orders the versions of a key; remove it from the PRIMARY KEY");
+                throw name.position()
+                        .createError("the time column orders the versions of a key; remove it from the PRIMARY KEY");
             }
             Lists.addIfAbsent(columns, index);
         }
@@ -61,7 +63,8 @@ final class PrimaryKeyClause {
         Position position = cursor.peekToken().position();
         boolean isPresent = cursor.acceptTokens("PRIMARY", "KEY");
         if (isPresent && !names.isEmpty()) {
-            throw position.createError("the table already has a PRIMARY KEY; list all of its columns in PRIMARY KEY (a, b)");
+            throw position.createError(
+                    "the table already has a PRIMARY KEY; list all of its columns in PRIMARY KEY (a, b)");
         }
         return isPresent;
     }

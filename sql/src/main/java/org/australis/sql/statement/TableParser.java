@@ -1,7 +1,5 @@
 package org.australis.sql.statement;
 
-import org.australis.sql.logical.Lists;
-import org.australis.core.time.Timestamps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,8 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.sql.logical.Lists;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.Token;
 import org.australis.sql.syntax.TokenCursor;
@@ -34,7 +34,7 @@ final class TableParser {
 
     static TableDefinition parseDefinition(TokenCursor cursor, Position position, String name, boolean reference) {
         PrimaryKeyClause keyClause = new PrimaryKeyClause();
-Schema schema = parseColumns(cursor, keyClause);
+        Schema schema = parseColumns(cursor, keyClause);
         OptionList options = OptionList.parseOptions(cursor, reference ? LAYOUT_OPTIONS : STREAM_TABLE_OPTIONS);
         Map<String, String> remainingOptions = new TreeMap<>();
         for (String option : STREAM_TABLE_OPTIONS) {
@@ -44,25 +44,29 @@ Schema schema = parseColumns(cursor, keyClause);
             }
         }
         if (reference) {
- keyClause.requireAbsent("a reference table has no versions; remove the PRIMARY KEY, or use CREATE TABLE with a time column");
+            keyClause.requireAbsent(
+                    "a reference table has no versions; remove the PRIMARY KEY, or use CREATE TABLE with a time column");
             return new TableDefinition(name, schema, true, -1, -1, -1, remainingOptions);
         }
         if (options.getRetention() != Timestamps.END) {
- keyClause.requireAbsent("a table with a PRIMARY KEY keeps every row, because a version of any age can be current;"
-   + " remove the retention option");
- }
+            keyClause.requireAbsent(
+                    "a table with a PRIMARY KEY keeps every row, because a version of any age can be current;"
+                            + " remove the retention option");
+        }
         int timeColumn = findColumn(schema, options, "time_column", List.of(DataType.Kind.TIMESTAMP));
         timeColumn = timeColumn >= 0 ? timeColumn : findOnlyTimestampColumn(schema, position);
         int streamColumn = findColumn(schema, options, "stream_column", NAME_KINDS);
         int siteColumn = findColumn(schema, options, "site_column", NAME_KINDS);
         List<Field> fields = new ArrayList<>(schema.fields());
         List<Integer> primaryKey = keyClause.resolveColumns(schema, timeColumn);
- for (int column : Lists.concatenate(primaryKey, List.of(timeColumn))) {
-   fields.set(column, new Field(fields.get(column).name(), schema.getType(column).withNullable(false)));
- }
- if (!primaryKey.isEmpty()) {
-   remainingOptions.put("retention", "unlimited");
- }
+        for (int column : Lists.concatenate(primaryKey, List.of(timeColumn))) {
+            fields.set(
+                    column,
+                    new Field(fields.get(column).name(), schema.getType(column).withNullable(false)));
+        }
+        if (!primaryKey.isEmpty()) {
+            remainingOptions.put("retention", "unlimited");
+        }
         return new TableDefinition(
                 name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions, primaryKey);
     }
@@ -72,9 +76,9 @@ Schema schema = parseColumns(cursor, keyClause);
         cursor.expectToken("(");
         do {
             if (keyClause.acceptTableConstraint(cursor)) {
-continue;
-}
-Token name = cursor.readIdentifier("a column name");
+                continue;
+            }
+            Token name = cursor.readIdentifier("a column name");
             if (schema.indexOf(name.text()) >= 0) {
                 throw name.position().createError("column " + name.formatForMessage() + " is declared twice");
             }
@@ -86,8 +90,8 @@ Token name = cursor.readIdentifier("a column name");
             }
             DataType type = TypeParser.parseColumnType(cursor);
             keyClause.acceptColumnConstraint(cursor, name);
-boolean nullable = cursor.acceptTokens("NULL") || !cursor.acceptTokens("NOT", "NULL");
-keyClause.acceptColumnConstraint(cursor, name);
+            boolean nullable = cursor.acceptTokens("NULL") || !cursor.acceptTokens("NOT", "NULL");
+            keyClause.acceptColumnConstraint(cursor, name);
             schema = schema.append(List.of(new Field(name.text(), type.withNullable(nullable))));
         } while (cursor.acceptTokens(","));
         if (!cursor.acceptTokens(")")) {

@@ -159,6 +159,14 @@ public final class RowTimes {
         if (!(expression instanceof Expression.Call call) || call.type().kind() != DataType.Kind.TIMESTAMP) {
             return UNTRACKED;
         }
+        if (call.function() == ScalarFunction.COALESCE) {
+            // After a FULL join, each branch of the union has either the first operand or a constant NULL in its place.
+            return call.arguments().stream()
+                    .filter(operand -> !isConstantNull(operand))
+                    .findFirst()
+                    .map(this::addExpression)
+                    .orElse(UNTRACKED);
+        }
         if (call.function() == ScalarFunction.GREATEST || call.function() == ScalarFunction.LEAST) {
             List<Integer> operands = Lists.map(call.arguments(), this::addExpression);
             return operands.contains(UNTRACKED)
@@ -184,6 +192,12 @@ public final class RowTimes {
             case CEIL -> bounds.addRelative(base, 0, roundingError, duration);
             default -> UNTRACKED;
         };
+    }
+
+    private static boolean isConstantNull(Expression expression) {
+        return (expression instanceof Expression.Call cast && cast.function() == ScalarFunction.CAST)
+                ? isConstantNull(cast.arguments().getFirst())
+                : Literals.isNull(expression);
     }
 
     public static boolean isUsableDuration(long duration) {

@@ -77,7 +77,8 @@ public final class TimeAnalysis {
             case PlanNode.Throttle throttle -> delayRows(throttle, throttle.time());
             case PlanNode.OrderedOver over -> delayRows(over, over.time());
             case PlanNode.IntervalJoin join -> joinRows(join);
- case PlanNode.TemporalJoin join -> delayRows(join, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()));
+            case PlanNode.TemporalJoin join ->
+                delayRows(join, new TimeColumn(join.leftTime().index(), join.computeProbeDelay()));
             case PlanNode.ReferenceJoin join -> padColumns(getTimes(join.input()), join);
         };
     }
@@ -161,10 +162,12 @@ public final class TimeAnalysis {
         pairs.restrictDifference(rightTime, leftTime, join.upper());
         pairs.restrictDifference(leftTime, rightTime, -join.lower());
         if (join.limit() != null) {
- TimeColumn probeTime = new TimeColumn(leftTime, join.computeProbeDelay());
- return join.type() == JoinType.INNER ? groupRows(pairs, probeTime, listColumns(join), List.of(), 0) : delayRows(join, probeTime);
- }
- RowTimes matched =
+            TimeColumn probeTime = new TimeColumn(leftTime, join.computeProbeDelay());
+            return join.type() == JoinType.INNER
+                    ? groupRows(pairs, probeTime, listColumns(join), List.of(), 0)
+                    : delayRows(join, probeTime);
+        }
+        RowTimes matched =
                 pairs.selectVariables(pairs.listColumnVariables().subList(0, leftCount), pairs.listResultVariables());
         RowTimes copy = left.copy();
         int expiry = copy.getBounds()
@@ -204,7 +207,8 @@ public final class TimeAnalysis {
                     PlanNode.Union _,
                     PlanNode.WindowAssign _,
                     PlanNode.ReferenceJoin _ -> 0;
-            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _, PlanNode.TemporalJoin _ -> Timestamps.END;
+            case PlanNode.SessionAssign _, PlanNode.ClusterAssign _, PlanNode.Throttle _, PlanNode.TemporalJoin _ ->
+                Timestamps.END;
             case PlanNode.OrderedOver over ->
                 over.hasTimeKey() ? computeOffsetRange(over.input(), over.time()) : Timestamps.END;
             case PlanNode.WindowAggregate aggregate ->
@@ -229,7 +233,8 @@ public final class TimeAnalysis {
         long rightFirst = join.lower()
                 + getTimes(join.right()).getMinOffset(join.rightTime().index());
         long rightLast = join.upper() + join.rightTime().maxOffset();
-        return join.type() == JoinType.INNER && join.limit() == null ? Math.max(rightLast - leftFirst, leftLast - rightFirst)
+        return join.type() == JoinType.INNER && join.limit() == null
+                ? Math.max(rightLast - leftFirst, leftLast - rightFirst)
                 : Math.max(leftLast, rightLast) - Math.min(leftFirst, rightFirst);
     }
 }
