@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
+import org.apache.flink.util.FileUtils;
 import org.australis.benchmarks.flink.FlinkOutage;
 import org.australis.benchmarks.workload.DetectionInput;
 import org.australis.benchmarks.workload.OutageInput;
@@ -46,10 +47,17 @@ final class OutageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
+Path directory = Files.createTempDirectory("australis-outage-");
+// Flink leaves files in the directory that this property names, and still deletes some after its job has ended.
+System.setProperty("java.io.tmpdir", directory.toString());
+try { return compareEngines(directory.resolve("cluster")); } finally { FileUtils.deleteDirectoryQuietly(directory.toFile()); }
+}
+
+private int compareEngines(Path clusterDirectory) throws Exception {
         Workload workload = Workload.create("A");
         OutageOutput expected = computeExpectedRows(workload, new OutageInput(options.seed));
         OutageOutput.Figures australis =
-                runCluster(workload, new OutageInput(options.seed)).compareWith(expected);
+                runCluster(clusterDirectory, workload, new OutageInput(options.seed)).compareWith(expected);
         Map<String, OutageOutput.Figures> figures = new LinkedHashMap<>();
         figures.put("australis", australis);
         figures.put(
@@ -84,10 +92,8 @@ final class OutageCommand implements Callable<Integer> {
         return output;
     }
 
-    private static OutageOutput runCluster(Workload workload, OutageInput input) throws IOException {
-        Path directory = Files.createTempDirectory("australis-outage-");
-        try (LocalCluster cluster = LocalCluster.start(
-                        directory.resolve("cluster"), new LocalClusterOptions(REGION_COUNT, 2, WanProfile.OFF));
+    private static OutageOutput runCluster(Path directory, Workload workload, OutageInput input) throws IOException {
+        try (LocalCluster cluster = LocalCluster.start(directory, new LocalClusterOptions(REGION_COUNT, 2, WanProfile.OFF));
                 AustralisClient client =
                         AustralisClient.connect(cluster.getDirectory(), LocalClusterOptions.formatRegionName(0));
                 ExecutorService sources = Executors.newFixedThreadPool(OutageInput.SOURCE_COUNT)) {
@@ -112,9 +118,7 @@ final class OutageCommand implements Callable<Integer> {
                 }
             });
             return output;
-        } finally {
-            Directories.deleteRecursively(directory);
-        }
+        } 
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // flush reports a refused segment.

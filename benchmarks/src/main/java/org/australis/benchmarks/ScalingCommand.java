@@ -45,21 +45,18 @@ final class ScalingCommand implements Callable<Integer> {
     @Mixin
     CommonOptions options = new CommonOptions();
 
-    private record Report(
-            long seed, double hotShare, Map<Integer, Spread> tuplesPerSecond, double speedup, boolean resultsAgree) {}
+    private record Figures(Spread tuplesPerSecond, Spread cpuNanosPerTuple) {
+static Figures summarizeRuns(List<PartitionedRun.Result> runs) { return new Figures(Spread.summarizeValues(runs.stream().mapToDouble(PartitionedRun.Result::tuplesPerSecond)), Spread.summarizeValues(runs.stream().mapToDouble(PartitionedRun.Result::cpuNanosPerTuple))); } }
+
+private record Report(
+            long seed, double hotShare, Map<Integer, Figures> threads, double speedup, boolean resultsAgree) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         List<Report> reports = new ArrayList<>();
         for (double hotShare : hotShares) {
             Report report = measureScaling(hotShare);
-            report.tuplesPerSecond()
-                    .forEach((threadCount, rates) -> System.out.printf(
-                            Locale.ROOT,
-                            "hot share %.2f, %d threads: %s M tuples/s%n",
-                            hotShare,
-                            threadCount,
-                            rates.formatMillions()));
+            report.threads().forEach((threadCount, figures) -> System.out.printf(Locale.ROOT, "hot share %.2f, %d threads: %s M tuples/s, %.1f ns of CPU each%n", hotShare, threadCount, figures.tuplesPerSecond().formatMillions(), figures.cpuNanosPerTuple().median()));
             System.out.printf(
                     Locale.ROOT,
                     "Speedup %.2f. The results %s.%n",
@@ -75,25 +72,19 @@ final class ScalingCommand implements Callable<Integer> {
         Workload workload = Workload.create(shape.name());
         List<RecordedInput> inputs = DetectionInput.recordParts(options.seed, SCAN_COUNT, hotShare);
         Set<Long> resultHashes = new HashSet<>();
-        Map<Integer, List<Double>> rates = new TreeMap<>();
+        Map<Integer, List<PartitionedRun.Result>> runs = new TreeMap<>();
         for (int repeat = 0; repeat <= REPEAT_COUNT; repeat++) {
             for (int threadCount : THREAD_COUNTS) {
                 PartitionedRun.Result result =
                         new PartitionedRun(workload, inputs, threadCount, secondCount).measureThroughput();
                 resultHashes.add(result.resultHash());
-                rates.computeIfAbsent(threadCount, _ -> new ArrayList<>()).add(result.tuplesPerSecond());
+                runs.computeIfAbsent(threadCount, _ -> new ArrayList<>()).add(result);
             }
         }
-        Map<Integer, Spread> spreads = new TreeMap<>();
-        // The first round is the warm-up.
-        rates.forEach((threadCount, values) -> spreads.put(
-                threadCount, Spread.summarizeValues(values.stream().skip(1).mapToDouble(Double::doubleValue))));
-        List<Spread> ordered = List.copyOf(spreads.values());
-        return new Report(
-                options.seed,
-                hotShare,
-                spreads,
-                ordered.getLast().median() / ordered.getFirst().median(),
-                resultHashes.size() == 1);
+        Map<Integer, Figures> figures = new TreeMap<>();
+// The first round is the warm-up.
+runs.forEach((threadCount, results) -> figures.put(threadCount, Figures.summarizeRuns(results.subList(1, results.size()))));
+List<Double> rates = figures.values().stream().map(value -> value.tuplesPerSecond().median()).toList();
+return new Report(options.seed, hotShare, figures, rates.getLast() / rates.getFirst(), resultHashes.size() == 1);
     }
 }

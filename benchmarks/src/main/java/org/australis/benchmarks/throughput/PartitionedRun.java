@@ -1,5 +1,6 @@
 package org.australis.benchmarks.throughput;
 
+import org.australis.benchmarks.workload.InputReplay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -43,7 +44,7 @@ public final class PartitionedRun {
     private final List<List<BlockingQueue<byte[]>>> queues = new ArrayList<>();
 
     /** The throughput, and the sum of the result rows' hashes. */
-    public record Result(double tuplesPerSecond, long resultHash) {}
+    public record Result(double tuplesPerSecond, double cpuNanosPerTuple, long resultHash) {}
 
     private record ThreadTotals(long tupleCount, long resultHash) {}
 
@@ -66,6 +67,7 @@ public final class PartitionedRun {
         try {
             CompletionService<ThreadTotals> threads = new ExecutorCompletionService<>(executor);
             long startNanos = System.nanoTime();
+long startCpuNanos = InputReplay.readProcessCpuNanos();
             List<Future<ThreadTotals>> futures = IntStream.range(0, threadCount)
                     .mapToObj(index -> threads.submit(() -> runThread(index)))
                     .toList();
@@ -77,7 +79,7 @@ public final class PartitionedRun {
                 resultHash += totals.resultHash();
             }
             return new Result(
-                    (double) tupleCount * Timestamps.SECOND / (double) (System.nanoTime() - startNanos), resultHash);
+                    (double) tupleCount * Timestamps.SECOND / (double) (System.nanoTime() - startNanos), (double) (InputReplay.readProcessCpuNanos() - startCpuNanos) / (double) tupleCount, resultHash);
         } finally {
             executor.shutdownNow();
         }

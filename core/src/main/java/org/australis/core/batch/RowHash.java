@@ -27,12 +27,11 @@ public final class RowHash {
             return Collections.nCopies(partitionCount, batch);
         }
         long[] hashes = hashKeys(batch, keyColumns);
-        int[][] rows = new int[partitionCount][batch.rowCount()];
         int[] counts = new int[partitionCount];
-        for (int row = 0; row < hashes.length; row++) {
-            int partition = Math.floorMod(hashes[row], partitionCount);
-            rows[partition][counts[partition]++] = row;
-        }
+for (int row = 0; row < hashes.length; row++) { hashes[row] = Math.floorMod(hashes[row], partitionCount); counts[(int) hashes[row]]++; }
+int[][] rows = IntStream.of(counts).mapToObj(int[]::new).toArray(int[][]::new);
+Arrays.fill(counts, 0);
+for (int row = 0; row < hashes.length; row++) { int partition = (int) hashes[row]; rows[partition][counts[partition]++] = row; }
         return IntStream.range(0, partitionCount)
                 .mapToObj(partition -> batch.gather(rows[partition], counts[partition]))
                 .toList();
