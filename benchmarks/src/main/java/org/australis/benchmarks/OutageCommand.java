@@ -28,7 +28,6 @@ import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
-import org.australis.runtime.Directories;
 import org.australis.sql.LocalQuery;
 import org.australis.sql.statement.PlannerOptions;
 import picocli.CommandLine.Command;
@@ -47,17 +46,21 @@ final class OutageCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-Path directory = Files.createTempDirectory("australis-outage-");
-// Flink leaves files in the directory that this property names, and still deletes some after its job has ended.
-System.setProperty("java.io.tmpdir", directory.toString());
-try { return compareEngines(directory.resolve("cluster")); } finally { FileUtils.deleteDirectoryQuietly(directory.toFile()); }
-}
+        Path directory = Files.createTempDirectory("australis-outage-");
+        // Flink leaves files in the directory that this property names, and still deletes some after its job has ended.
+        System.setProperty("java.io.tmpdir", directory.toString());
+        try {
+            return compareEngines(directory.resolve("cluster"));
+        } finally {
+            FileUtils.deleteDirectoryQuietly(directory.toFile());
+        }
+    }
 
-private int compareEngines(Path clusterDirectory) throws Exception {
+    private int compareEngines(Path clusterDirectory) throws Exception {
         Workload workload = Workload.create("A");
         OutageOutput expected = computeExpectedRows(workload, new OutageInput(options.seed));
-        OutageOutput.Figures australis =
-                runCluster(clusterDirectory, workload, new OutageInput(options.seed)).compareWith(expected);
+        OutageOutput.Figures australis = runCluster(clusterDirectory, workload, new OutageInput(options.seed))
+                .compareWith(expected);
         Map<String, OutageOutput.Figures> figures = new LinkedHashMap<>();
         figures.put("australis", australis);
         figures.put(
@@ -93,7 +96,8 @@ private int compareEngines(Path clusterDirectory) throws Exception {
     }
 
     private static OutageOutput runCluster(Path directory, Workload workload, OutageInput input) throws IOException {
-        try (LocalCluster cluster = LocalCluster.start(directory, new LocalClusterOptions(REGION_COUNT, 2, WanProfile.OFF));
+        try (LocalCluster cluster =
+                        LocalCluster.start(directory, new LocalClusterOptions(REGION_COUNT, 2, WanProfile.OFF));
                 AustralisClient client =
                         AustralisClient.connect(cluster.getDirectory(), LocalClusterOptions.formatRegionName(0));
                 ExecutorService sources = Executors.newFixedThreadPool(OutageInput.SOURCE_COUNT)) {
@@ -118,7 +122,7 @@ private int compareEngines(Path clusterDirectory) throws Exception {
                 }
             });
             return output;
-        } 
+        }
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // flush reports a refused segment.

@@ -46,9 +46,14 @@ final class ScalingCommand implements Callable<Integer> {
     CommonOptions options = new CommonOptions();
 
     private record Figures(Spread tuplesPerSecond, Spread cpuNanosPerTuple) {
-static Figures summarizeRuns(List<PartitionedRun.Result> runs) { return new Figures(Spread.summarizeValues(runs.stream().mapToDouble(PartitionedRun.Result::tuplesPerSecond)), Spread.summarizeValues(runs.stream().mapToDouble(PartitionedRun.Result::cpuNanosPerTuple))); } }
+        static Figures summarizeRuns(List<PartitionedRun.Result> runs) {
+            return new Figures(
+                    Spread.summarizeValues(runs.stream().mapToDouble(PartitionedRun.Result::tuplesPerSecond)),
+                    Spread.summarizeValues(runs.stream().mapToDouble(PartitionedRun.Result::cpuNanosPerTuple)));
+        }
+    }
 
-private record Report(
+    private record Report(
             long seed, double hotShare, Map<Integer, Figures> threads, double speedup, boolean resultsAgree) {}
 
     @Override
@@ -56,7 +61,14 @@ private record Report(
         List<Report> reports = new ArrayList<>();
         for (double hotShare : hotShares) {
             Report report = measureScaling(hotShare);
-            report.threads().forEach((threadCount, figures) -> System.out.printf(Locale.ROOT, "hot share %.2f, %d threads: %s M tuples/s, %.1f ns of CPU each%n", hotShare, threadCount, figures.tuplesPerSecond().formatMillions(), figures.cpuNanosPerTuple().median()));
+            report.threads()
+                    .forEach((threadCount, figures) -> System.out.printf(
+                            Locale.ROOT,
+                            "hot share %.2f, %d threads: %s M tuples/s, %.1f ns of CPU each%n",
+                            hotShare,
+                            threadCount,
+                            figures.tuplesPerSecond().formatMillions(),
+                            figures.cpuNanosPerTuple().median()));
             System.out.printf(
                     Locale.ROOT,
                     "Speedup %.2f. The results %s.%n",
@@ -82,9 +94,13 @@ private record Report(
             }
         }
         Map<Integer, Figures> figures = new TreeMap<>();
-// The first round is the warm-up.
-runs.forEach((threadCount, results) -> figures.put(threadCount, Figures.summarizeRuns(results.subList(1, results.size()))));
-List<Double> rates = figures.values().stream().map(value -> value.tuplesPerSecond().median()).toList();
-return new Report(options.seed, hotShare, figures, rates.getLast() / rates.getFirst(), resultHashes.size() == 1);
+        // The first round is the warm-up.
+        runs.forEach((threadCount, results) ->
+                figures.put(threadCount, Figures.summarizeRuns(results.subList(1, results.size()))));
+        List<Double> rates = figures.values().stream()
+                .map(value -> value.tuplesPerSecond().median())
+                .toList();
+        return new Report(
+                options.seed, hotShare, figures, rates.getLast() / rates.getFirst(), resultHashes.size() == 1);
     }
 }

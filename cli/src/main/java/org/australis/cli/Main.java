@@ -4,6 +4,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -12,8 +13,9 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "australis",
         description = "Replicated continuous SQL that answers through failures and corrects itself.",
-        footer = "%nIn a checkout, './australis test' runs every check that CI runs.",
-        subcommands = {
+        footer = "%nIn a checkout, './australis test' runs every check that CI runs.")
+public final class Main {
+    private static final List<Class<?>> COMMANDS = List.of(
             RunCommand.class,
             SqlCommand.class,
             IngestCommand.class,
@@ -25,9 +27,8 @@ import picocli.CommandLine.ScopeType;
             DemoCommand.class,
             ClusterCommand.class,
             BenchCommand.class,
-            SoakCommand.class
-        })
-public final class Main {
+            SoakCommand.class);
+
     @CommandLine.Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -41,15 +42,22 @@ public final class Main {
         }
         // Unlike System.out, this writer is UTF-8 in every locale, and its checkError detects a closed pipe.
         PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
-        CommandLine commandLine = createCommandLine().setOut(output);
+        CommandLine commandLine = createCommandLine(arguments).setOut(output);
         int exitCode = commandLine.execute(arguments);
         commandLine.getOut().flush();
         System.exit(exitCode);
     }
 
     /** Commands write results to {@code getOut()} and progress to {@code getErr()}, so tests can capture both. */
-    static CommandLine createCommandLine() {
-        return new CommandLine(new Main())
+    static CommandLine createCommandLine(String... arguments) {
+        // Building the models of all commands would add a quarter to the time of a short run.
+        List<Class<?>> named = COMMANDS.stream()
+                .filter(command -> arguments.length > 0
+                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        CommandLine commandLine = new CommandLine(new Main());
+        (named.isEmpty() ? COMMANDS : named).forEach(commandLine::addSubcommand);
+        return commandLine
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setExecutionExceptionHandler(new ErrorReporter());

@@ -11,10 +11,11 @@ record CommandResult(int exitCode, String output, String errors) {
     static CommandResult runCommand(Object... arguments) {
         StringWriter output = new StringWriter();
         StringWriter errors = new StringWriter();
-        int exitCode = Main.createCommandLine()
+        String[] texts = Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new);
+        int exitCode = Main.createCommandLine(texts)
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(errors))
-                .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
+                .execute(texts);
         return new CommandResult(exitCode, output.toString(), errors.toString());
     }
 

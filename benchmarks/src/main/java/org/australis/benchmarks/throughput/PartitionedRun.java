@@ -1,6 +1,5 @@
 package org.australis.benchmarks.throughput;
 
-import org.australis.benchmarks.workload.InputReplay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -13,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.australis.benchmarks.workload.InputReplay;
 import org.australis.benchmarks.workload.RecordedInput;
 import org.australis.benchmarks.workload.ResultDigest;
 import org.australis.benchmarks.workload.Workload;
@@ -33,7 +33,7 @@ import org.australis.sql.statement.PlannerOptions;
  */
 public final class PartitionedRun {
     /** How far a thread's scans run ahead of its partition, so that it seldom waits for another thread. */
-    private static final int LEAD_TICK_COUNT = 100;
+    private static final int LEAD_TICK_COUNT = 30 * SkyWatchTraffic.TICKS_PER_SECOND;
 
     private final List<RecordedInput> inputs;
     private final QueryPlan plan;
@@ -67,7 +67,7 @@ public final class PartitionedRun {
         try {
             CompletionService<ThreadTotals> threads = new ExecutorCompletionService<>(executor);
             long startNanos = System.nanoTime();
-long startCpuNanos = InputReplay.readProcessCpuNanos();
+            long startCpuNanos = InputReplay.readProcessCpuNanos();
             List<Future<ThreadTotals>> futures = IntStream.range(0, threadCount)
                     .mapToObj(index -> threads.submit(() -> runThread(index)))
                     .toList();
@@ -79,7 +79,9 @@ long startCpuNanos = InputReplay.readProcessCpuNanos();
                 resultHash += totals.resultHash();
             }
             return new Result(
-                    (double) tupleCount * Timestamps.SECOND / (double) (System.nanoTime() - startNanos), (double) (InputReplay.readProcessCpuNanos() - startCpuNanos) / (double) tupleCount, resultHash);
+                    (double) tupleCount * Timestamps.SECOND / (double) (System.nanoTime() - startNanos),
+                    (double) (InputReplay.readProcessCpuNanos() - startCpuNanos) / (double) tupleCount,
+                    resultHash);
         } finally {
             executor.shutdownNow();
         }

@@ -134,7 +134,9 @@ public sealed interface Column {
         @Override
         public Bytes gather(int[] rows, int count) {
             int[] resultOffsets = new int[count + 1];
-if (data.length == 0) { return new Bytes(resultOffsets, data, gatherNulls(nulls, rows, count)); }
+            if (data.length == 0) {
+                return new Bytes(resultOffsets, data, gatherNulls(nulls, rows, count));
+            }
             for (int index = 0; index < count; index++) {
                 resultOffsets[index + 1] = Math.addExact(resultOffsets[index], getLength(rows[index]));
             }

@@ -28,10 +28,16 @@ public final class RowHash {
         }
         long[] hashes = hashKeys(batch, keyColumns);
         int[] counts = new int[partitionCount];
-for (int row = 0; row < hashes.length; row++) { hashes[row] = Math.floorMod(hashes[row], partitionCount); counts[(int) hashes[row]]++; }
-int[][] rows = IntStream.of(counts).mapToObj(int[]::new).toArray(int[][]::new);
-Arrays.fill(counts, 0);
-for (int row = 0; row < hashes.length; row++) { int partition = (int) hashes[row]; rows[partition][counts[partition]++] = row; }
+        for (int row = 0; row < hashes.length; row++) {
+            hashes[row] = Math.floorMod(hashes[row], partitionCount);
+            counts[(int) hashes[row]]++;
+        }
+        int[][] rows = IntStream.of(counts).mapToObj(int[]::new).toArray(int[][]::new);
+        Arrays.fill(counts, 0);
+        for (int row = 0; row < hashes.length; row++) {
+            int partition = (int) hashes[row];
+            rows[partition][counts[partition]++] = row;
+        }
         return IntStream.range(0, partitionCount)
                 .mapToObj(partition -> batch.gather(rows[partition], counts[partition]))
                 .toList();
