@@ -1,6 +1,7 @@
 package org.australis.cluster.placement;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LatencyMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(LatencyMonitor.class);
-    private static final int SAMPLE_COUNT = 4;
+    private static final int MIN_SAMPLE_COUNT = 4;
+    private static final int MAX_SAMPLE_COUNT = 30;
     private static final long SEARCH_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
     private static final long MIN_PERIOD_NANOS = Timestamps.SECOND;
     private static final long MAX_PERIOD_NANOS = 120 * Timestamps.SECOND;
@@ -90,19 +92,25 @@ public final class LatencyMonitor {
                         Timestamps.SECOND,
                         SEARCH_TIMEOUT_NANOS,
                         node -> probe.sendPing(node).thenApply(response -> node))
-                .thenCompose(node -> sampleRoundTrips(node, SAMPLE_COUNT, Long.MAX_VALUE))
+                .thenCompose(node -> sampleRoundTrips(node, new ArrayList<>()))
                 .thenApply(Optional::of)
                 .exceptionally(error -> Optional.empty());
     }
 
-    private CompletableFuture<Long> sampleRoundTrips(String node, int remainingCount, long minNanos) {
-        if (remainingCount == 0) {
-            return CompletableFuture.completedFuture(minNanos);
+    /** Samples until the three smallest agree, because a node that is starting adds more than most links take. */
+    private CompletableFuture<Long> sampleRoundTrips(String node, List<Long> samples) {
+        Collections.sort(samples);
+        if (samples.size() == MAX_SAMPLE_COUNT
+                || (samples.size() >= MIN_SAMPLE_COUNT
+                        && samples.get(2) - samples.getFirst()
+                                <= RegionTopology.getToleranceNanos(samples.getFirst()))) {
+            return CompletableFuture.completedFuture(samples.getFirst());
         }
         long startNanos = endpoint.monotonicNanos();
-        return probe.sendPing(node)
-                .thenCompose(response -> sampleRoundTrips(
-                        node, remainingCount - 1, Math.min(minNanos, endpoint.monotonicNanos() - startNanos)));
+        return probe.sendPing(node).thenCompose(_ -> {
+            samples.add(endpoint.monotonicNanos() - startNanos);
+            return sampleRoundTrips(node, samples);
+        });
     }
 
     private CompletableFuture<Boolean> recordMeasurements(List<Optional<Long>> measurements) {

@@ -7,6 +7,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import org.australis.cluster.metadata.RegionLatencyEntry;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +17,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Availability and freshness while members fail. Member 0 is the primary, and member 2 is the remote one. */
 class IngestFailoverTest {
     private static final long FRESHNESS_BOUND = 300 * MILLISECOND;
+
+    @Test
+    void farMemberIsReplacedOnceANearRegionAnswersAgain() {
+        IngestCluster cluster = new IngestCluster(3);
+        cluster.catalog.put(
+                RegionLatencyEntry.KIND,
+                "r01",
+                new RegionLatencyEntry(
+                        "r01", Map.of("r02", 20 * MILLISECOND, "r03", 66 * MILLISECOND, "r04", 20 * MILLISECOND)));
+        TestSite site = cluster.startSite();
+        cluster.network.isolate("r02", "r04");
+        cluster.world.runFor(40 * SECOND);
+        assertThat(cluster.getMember(2).getRegion()).isEqualTo("r03");
+        assertThat(cluster.getEntry().epoch()).isEqualTo(2);
+        cluster.network.heal();
+        cluster.world.runFor(40 * SECOND);
+        assertThat(cluster.getMember(2).getRegion()).isIn("r02", "r04");
+        assertThat(cluster.getEntry().epoch()).isEqualTo(3);
+        site.finishAndVerify();
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 1, 1", "1, 2, 2", "1, 3, 2", "2, 1, 2", "3, 1, 2", "2, 2, 3", "4, 3, 3"})

@@ -12,6 +12,7 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses replica sets: two nodes in the home region and one in the nearest other region, where there are that many. */
@@ -20,6 +21,7 @@ public final class ReplicaSetPlanner {
     private static final int HOME_CANDIDATE_COUNT = 5;
     private static final int NEAR_REGION_COUNT = 2;
     private static final int NEAR_CANDIDATE_COUNT = 3;
+    private static final long FAR_MARGIN_NANOS = 10 * Timestamps.MILLISECOND;
 
     private final ClusterConfig config;
     private final RegionTopology topology;
@@ -100,6 +102,17 @@ public final class ReplicaSetPlanner {
                                 .filter(member -> getRegion(member).equals(homeRegion))
                                 .count()
                         >= getHomeMemberCount(homeRegion);
+    }
+
+    /** Returns the members that are not much farther from the home region than the nearest other region is. */
+    List<String> listNearMembers(String homeRegion, List<String> members) {
+        List<String> regions = topology.listRegionsByDistance(homeRegion);
+        long limitNanos = topology.getRoundTripNanos(homeRegion, regions.get(Math.min(1, regions.size() - 1))) * 3 / 2
+                + FAR_MARGIN_NANOS;
+        return members.stream()
+                .filter(member -> getRegion(member).equals(homeRegion)
+                        || topology.getRoundTripNanos(homeRegion, getRegion(member)) <= limitNanos)
+                .toList();
     }
 
     private int getHomeMemberCount(String homeRegion) {

@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.replication;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -58,7 +59,21 @@ final class SetChanger {
             nextRepairNanos = now + REPAIR_PERIOD_NANOS;
             if (!createPlanner().isDefaultSet(entry.id().region(), entry.members())) {
                 proposeChange(entry.members());
+            } else {
+                replaceFarMember(entry);
             }
+        }
+    }
+
+    /** A member that was chosen while nearer regions did not answer adds its round trip to every commit. */
+    private void replaceFarMember(PartitionEntry entry) {
+        ReplicaSetPlanner planner = createPlanner();
+        String region = entry.id().region();
+        List<String> preferredNodes = new ArrayList<>(planner.listNearMembers(region, entry.members()));
+        if (preferredNodes.size() < entry.members().size() && preferredNodes.contains(replica.endpoint.name())) {
+            preferredNodes.addAll(planner.listNearMembers(region, planner.listCandidates(region, false)));
+            preferredNodes.addAll(entry.members());
+            proposeChange(preferredNodes);
         }
     }
 
