@@ -33,6 +33,10 @@ final class CatalogCopy {
         compactionRequired = log.getSizeBytes() == 0;
     }
 
+    long getCatalogId() {
+        return catalogId;
+    }
+
     CatalogState getState() {
         return visibleState;
     }

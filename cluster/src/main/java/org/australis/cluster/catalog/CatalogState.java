@@ -45,12 +45,16 @@ public final class CatalogState implements CatalogSnapshot {
         return getEntryVersion(kind.toKey(name));
     }
 
-    /** Returns the next version, or null if a condition of the transaction does not hold. */
+    /** Returns the state after the transaction, or null if a condition of it does not hold. */
     public @Nullable CatalogState apply(Transaction transaction) {
         for (Map.Entry<String, Long> condition : transaction.expectedVersions().entrySet()) {
             if (getEntryVersion(condition.getKey()) != condition.getValue()) {
                 return null;
             }
+        }
+        // Each starting node submits an empty transaction, and a new version would be sent to every other node.
+        if (transaction.puts().isEmpty() && transaction.deletes().isEmpty()) {
+            return this;
         }
         NavigableMap<String, CatalogEntry> nextEntries = new TreeMap<>(entriesByKey);
         transaction.deletes().forEach(nextEntries::remove);

@@ -9,26 +9,28 @@ import org.australis.protocol.session.TrafficClass;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A session on which one voter sends the changes of the catalog to this node's copy. */
+/** A session on which a voter or a parent sends the changes of the catalog to this node's copy. */
 final class CatalogWatch implements SessionHandler {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogWatch.class);
 
     private final CatalogCopy copy;
     private final Session session;
-    private final String voter;
+    private final String source;
+    private final Runnable leaderListener;
     private String leader = "";
 
-    CatalogWatch(Messenger messenger, String voter, CatalogCopy copy) {
+    CatalogWatch(Messenger messenger, String source, CatalogCopy copy, Runnable leaderListener) {
+        this.leaderListener = leaderListener;
         this.copy = copy;
-        this.voter = voter;
-        this.session = messenger.connect(voter, Service.CATALOG_WATCH, TrafficClass.CONTROL, this);
+        this.source = source;
+        this.session = messenger.connect(source, Service.CATALOG_WATCH, TrafficClass.CONTROL, this);
     }
 
-    String getVoter() {
-        return voter;
+    String getSource() {
+        return source;
     }
 
-    /** Returns the leader that the voter knows, or empty if it knows none or is unreachable. */
+    /** Returns the leader that the source knows, or empty if it knows none or is unreachable. */
     String getLeader() {
         return leader;
     }
@@ -51,16 +53,18 @@ final class CatalogWatch implements SessionHandler {
         CatalogProtocol.Update update = CatalogProtocol.Update.read(message);
         if (!copy.isCompatible(update.catalogId())) {
             LOG.error(
-                    "voter {} serves another catalog than this node's copy; restore the voters' disks, or erase this node's",
-                    voter);
+                    "node {} serves another catalog than this node's copy; restore the voters' disks, or erase this node's",
+                    source);
             return;
         }
         leader = update.leader();
         copy.applyDelta(update.catalogId(), update.delta());
+        leaderListener.run();
     }
 
     @Override
     public void onClose(Session closedSession) {
         leader = "";
+        leaderListener.run();
     }
 }

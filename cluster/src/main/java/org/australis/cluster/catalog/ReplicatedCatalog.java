@@ -19,10 +19,7 @@ import org.australis.protocol.admin.HedgedCall;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * A node's access to the Raft catalog. It watches the nearest voter and one more, so that losing one delays no change,
- * and moves the second watch to another voter while that one has no leader.
- */
+/** A node's access to the Raft catalog. {@link WatchSelector} keeps its copy current. */
 public final class ReplicatedCatalog implements Catalog {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedCatalog.class);
     private static final long WATCH_CHECK_PERIOD_NANOS = 2 * Timestamps.SECOND;
@@ -38,17 +35,24 @@ public final class ReplicatedCatalog implements Catalog {
     private final CatalogCopy copy;
     private final List<Consumer<CatalogSnapshot>> listeners = new ArrayList<>();
     private final List<VersionWaiter> versionWaiters = new ArrayList<>();
-    private final List<CatalogWatch> watches = new ArrayList<>();
+    private final WatchSelector watches;
+    private final CatalogPublisher publisher;
     private List<String> voters = List.of();
 
     /** Reads the copy on disk. */
     public ReplicatedCatalog(Endpoint endpoint) {
         this.endpoint = endpoint;
         this.copy = new CatalogCopy(endpoint.storage(), this::notifyListeners);
+        this.publisher = new CatalogPublisher(copy::getCatalogId);
+        this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
     }
 
     /** Starts watching. {@code votersByDistance} lists the voters from nearest to farthest. */
     public void start(Supplier<List<String>> votersByDistance) {
+        if (!endpoint.config().catalogVoters().contains(endpoint.name())) {
+            publisher.acceptWatches(endpoint.messenger());
+            publishCopy();
+        }
         checkWatches(votersByDistance.get());
         endpoint.scheduler().scheduleRepeatedly(WATCH_CHECK_PERIOD_NANOS, () -> checkWatches(votersByDistance.get()));
     }
@@ -63,9 +67,9 @@ public final class ReplicatedCatalog implements Catalog {
         listeners.add(listener);
     }
 
-    /** Returns whether a watched voter has a leader. It lags a fault by up to 3 s. */
+    /** Returns whether a watched node knows a leader. It lags a fault by up to 3 s. */
     public boolean isAvailable() {
-        return watches.stream().anyMatch(CatalogWatch::hasLeader);
+        return !watches.listLeaders().isEmpty();
     }
 
     @Override
@@ -74,8 +78,7 @@ public final class ReplicatedCatalog implements Catalog {
         transaction.write(writer);
         SubmitRequest request = new SubmitRequest(
                 endpoint.environment().random().nextLong(), writer.toByteArray(), copy.getReceivedVersion());
-        Set<String> targets = new LinkedHashSet<>();
-        watches.stream().filter(CatalogWatch::hasLeader).forEach(watch -> targets.add(watch.getLeader()));
+        Set<String> targets = new LinkedHashSet<>(watches.listLeaders());
         targets.addAll(endpoint.config().catalogVoters());
         long hedgeDelayNanos = HEDGE_NANOS_PER_BYTE * writer.size();
         long timeoutNanos = SUBMIT_TIMEOUT_NANOS + hedgeDelayNanos;
@@ -95,8 +98,9 @@ public final class ReplicatedCatalog implements Catalog {
      * UNAVAILABLE if the leader does not answer within the timeout.
      */
     public CompletableFuture<CatalogState> synchronize(long timeoutNanos) {
-        Set<String> targets = new LinkedHashSet<>();
-        watches.stream().filter(CatalogWatch::hasLeader).forEach(watch -> targets.add(watch.getVoter()));
+        Set<String> targets = new LinkedHashSet<>(watches.listSourcesWithLeader());
+        targets.retainAll(voters);
+        targets.addAll(watches.listLeaders());
         targets.addAll(voters);
         return Futures.prefixError(
                         HedgedCall.start(
@@ -143,7 +147,16 @@ public final class ReplicatedCatalog implements Catalog {
                 "node " + endpoint.name() + " has not received catalog version " + version);
     }
 
+    private void publishCopy() {
+        // An empty copy has no catalog id yet.
+        if (getSnapshot().getVersion() > 0) {
+            publisher.publishState(
+                    getSnapshot(), watches.listLeaders().stream().findFirst().orElse(""));
+        }
+    }
+
     private void notifyListeners() {
+        publishCopy();
         CatalogState snapshot = getSnapshot();
         for (Consumer<CatalogSnapshot> listener : List.copyOf(listeners)) {
             try {
@@ -161,22 +174,8 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     private void checkWatches(List<String> votersByDistance) {
-        if (!votersByDistance.equals(voters)) {
-            voters = votersByDistance;
-            for (int index = 0; index < Math.min(2, voters.size()); index++) {
-                setWatch(index, voters.get(index));
-            }
-        } else if (voters.size() > 2 && !watches.get(1).hasLeader()) {
-            setWatch(1, voters.get(voters.indexOf(watches.get(1).getVoter()) % (voters.size() - 1) + 1));
-        }
-    }
-
-    private void setWatch(int index, String voter) {
-        if (index == watches.size()) {
-            watches.add(new CatalogWatch(endpoint.messenger(), voter, copy));
-        } else if (!watches.get(index).getVoter().equals(voter)) {
-            watches.set(index, new CatalogWatch(endpoint.messenger(), voter, copy))
-                    .close();
-        }
+        voters = votersByDistance;
+        watches.updateWatches(
+                WatchSelector.listParents(endpoint.config().listNodeNames(endpoint.region()), endpoint.name()), voters);
     }
 }

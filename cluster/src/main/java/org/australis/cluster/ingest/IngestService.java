@@ -121,12 +121,14 @@ public final class IngestService implements LocalPartitions {
     private PartitionEntry learnEntry(PartitionEntry entry) {
         PartitionId id = entry.id();
         PartitionEntry known = entries.get(id);
-        TableEntry table = catalog.getSnapshot().find(TableEntry.KIND, id.table());
-        if (table != null && (known == null || entry.supersedes(known))) {
+        // Only a member decodes the table, which lists every stream.
+        if (catalog.getSnapshot().getEntryVersion(TableEntry.KIND, id.table()) != 0
+                && (known == null || entry.supersedes(known))) {
             entries.put(id, entry);
             boolean isNeeded = entry.members().contains(endpoint.name()) || directories.hasCopy(id);
             if (isNeeded && !partitions.containsKey(id)) {
-                openPartition(table.definition(), entry);
+                openPartition(
+                        catalog.getSnapshot().get(TableEntry.KIND, id.table()).definition(), entry);
             }
         }
         Member member = findMember(id);

@@ -1,26 +1,20 @@
 package org.australis.cluster.catalog.raft;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.catalog.CatalogProtocol;
 import org.australis.cluster.catalog.CatalogProtocol.SubmitRequest;
 import org.australis.cluster.catalog.CatalogProtocol.SubmitResponse;
-import org.australis.cluster.catalog.CatalogProtocol.Update;
 import org.australis.cluster.catalog.CatalogProtocol.VersionRequest;
 import org.australis.cluster.catalog.CatalogProtocol.VersionResponse;
+import org.australis.cluster.catalog.CatalogPublisher;
 import org.australis.cluster.catalog.CatalogState;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
-import org.australis.protocol.session.Service;
-import org.australis.protocol.session.Session;
-import org.australis.protocol.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,21 +42,21 @@ final class CatalogServer {
     private final Endpoint endpoint;
     private final DurableRaftStore store;
     private final List<PendingRequest> pendingRequests = new ArrayList<>();
-    private final Set<Watcher> watchers = new LinkedHashSet<>();
+    private final CatalogPublisher publisher;
     private @Nullable RaftReplica replica;
-    private CatalogState publishedState = CatalogState.EMPTY;
-    private String publishedLeader = "";
+
     private boolean publicationScheduled;
 
     CatalogServer(Endpoint endpoint, DurableRaftStore store) {
         this.endpoint = endpoint;
         this.store = store;
+        publisher = new CatalogPublisher(store::getCatalogId);
     }
 
     void start() {
         endpoint.rpc().register(CatalogProtocol.SUBMIT, this::submitTransaction);
         endpoint.rpc().register(CatalogProtocol.GET_LEADER_VERSION, this::getLeaderVersion);
-        endpoint.messenger().listen(Service.CATALOG_WATCH, Watcher::new);
+        publisher.acceptWatches(endpoint.messenger());
     }
 
     void setReplica(@Nullable RaftReplica replica) {
@@ -81,17 +75,13 @@ final class CatalogServer {
     private void publishChanges() {
         publicationScheduled = false;
         CatalogState state =
-                replica == null ? publishedState : replica.getStateMachine().getState();
+                replica == null ? CatalogState.EMPTY : replica.getStateMachine().getState();
         String leader = replica == null ? "" : replica.getLeader();
         store.runWhenDurable(() -> {
-            if (state.getVersion() > publishedState.getVersion()) {
-                publishedState = state;
-            }
-            if (!leader.equals(publishedLeader)) {
+            if (!leader.equals(publisher.getLeader())) {
                 LOG.info("the catalog leader is {}", leader.isEmpty() ? "unknown" : leader);
-                publishedLeader = leader;
             }
-            watchers.forEach(Watcher::sendUpdate);
+            publisher.publishState(state, leader);
         });
         if (replica != null) {
             for (PendingRequest pending : List.copyOf(pendingRequests)) {
@@ -133,15 +123,11 @@ final class CatalogServer {
 
     private SubmitResponse createResponse(boolean applied, long knownVersion) {
         WireWriter update = new WireWriter();
-        createUpdate(knownVersion).write(update);
+        publisher.createUpdate(knownVersion).write(update);
         return new SubmitResponse(
                 applied,
-                publishedState.getVersion(),
+                publisher.getVersion(),
                 update.size() <= MAX_INLINE_UPDATE_BYTES ? update.toByteArray() : new byte[0]);
-    }
-
-    private Update createUpdate(long knownVersion) {
-        return new Update(store.getCatalogId(), publishedLeader, publishedState.createDelta(knownVersion));
     }
 
     private CompletableFuture<VersionResponse> getLeaderVersion(VersionRequest request) {
@@ -149,52 +135,15 @@ final class CatalogServer {
             return CompletableFuture.completedFuture(
                     new VersionResponse(replica.getStateMachine().getState().getVersion()));
         }
-        if (request.forwarded() || publishedLeader.isEmpty()) {
+        if (request.forwarded() || publisher.getLeader().isEmpty()) {
             return CompletableFuture.failedFuture(new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "voter " + endpoint.name() + " knows no catalog leader"));
         }
         return endpoint.rpc()
                 .call(
-                        publishedLeader,
+                        publisher.getLeader(),
                         CatalogProtocol.GET_LEADER_VERSION,
                         new VersionRequest(true),
                         FORWARD_TIMEOUT_NANOS);
-    }
-
-    /** One node's watch. Versions that are committed while its connection is full are sent as one delta. */
-    private final class Watcher implements SessionHandler {
-        private final Session session;
-        private long sentVersion;
-        private String sentLeader = "";
-
-        Watcher(Session session) {
-            this.session = session;
-        }
-
-        @Override
-        public void onMessage(Session sender, WireReader message) {
-            sentVersion = message.readVarLong();
-            watchers.add(this);
-            sendUpdate();
-        }
-
-        @Override
-        public void onWritable(Session writableSession) {
-            sendUpdate();
-        }
-
-        @Override
-        public void onClose(Session closedSession) {
-            watchers.remove(this);
-        }
-
-        void sendUpdate() {
-            boolean changed = publishedState.getVersion() > sentVersion || !publishedLeader.equals(sentLeader);
-            if (changed && session.isWritable()) {
-                session.send(createUpdate(sentVersion)::write);
-                sentVersion = Math.max(sentVersion, publishedState.getVersion());
-                sentLeader = publishedLeader;
-            }
-        }
     }
 }
