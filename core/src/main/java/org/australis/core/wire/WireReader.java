@@ -6,39 +6,46 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
 
 /** Reads what {@link WireWriter} wrote. Malformed input throws a CORRUPT error that names the offset. */
 public final class WireReader {
-    private final ByteBuffer buffer;
+    private final byte[] buffer;
+    private final int offset;
+    private final int end;
+    private int nextIndex;
 
     public WireReader(byte[] bytes) {
         this(bytes, 0, bytes.length);
     }
 
     public WireReader(byte[] bytes, int offset, int length) {
-        buffer = ByteBuffer.wrap(bytes).slice(offset, length).order(ByteOrder.LITTLE_ENDIAN);
+        buffer = bytes;
+        this.offset = Objects.checkFromIndexSize(offset, length, bytes.length);
+        end = offset + length;
+        nextIndex = offset;
     }
 
     /** Returns an independent reader at the same position. */
     public WireReader duplicate() {
-        WireReader copy = new WireReader(buffer.array(), buffer.arrayOffset(), buffer.limit());
-        copy.buffer.position(position());
+        WireReader copy = new WireReader(buffer, offset, end - offset);
+        copy.nextIndex = nextIndex;
         return copy;
     }
 
     public int remaining() {
-        return buffer.remaining();
+        return end - nextIndex;
     }
 
     public int position() {
-        return buffer.position();
+        return nextIndex - offset;
     }
 
     /** Reads an unsigned byte. */
     public int readByte() {
-        return require(1).get() & 0xFF;
+        return buffer[advancePosition(1)] & 0xFF;
     }
 
     public boolean readBoolean() {
@@ -46,15 +53,16 @@ public final class WireReader {
     }
 
     public int readInt() {
-        return require(Integer.BYTES).getInt();
+        return getInt(advancePosition(Integer.BYTES));
     }
 
     public long readLong() {
-        return require(Long.BYTES).getLong();
+        int start = advancePosition(Long.BYTES);
+        return Integer.toUnsignedLong(getInt(start)) | (long) getInt(start + Integer.BYTES) << 32;
     }
 
     public double readDouble() {
-        return require(Double.BYTES).getDouble();
+        return Double.longBitsToDouble(readLong());
     }
 
     public long readVarLong() {
@@ -95,10 +103,8 @@ public final class WireReader {
     }
 
     public byte[] readRaw(int length) {
-        int start = require(length).position();
-        buffer.position(start + length);
-        // Unlike a new array, a copy is not zeroed first.
-        return Arrays.copyOfRange(buffer.array(), buffer.arrayOffset() + start, buffer.arrayOffset() + start + length);
+        int start = advancePosition(length);
+        return Arrays.copyOfRange(buffer, start, start + length);
     }
 
     public String readString() {
@@ -117,19 +123,34 @@ public final class WireReader {
 
     /** Consumes {@code length} bytes and returns a view of them for bulk reads. */
     public ByteBuffer readView(long length) {
-        int start = require(length).position();
-        buffer.position(start + (int) length);
-        return buffer.slice(start, (int) length).order(ByteOrder.LITTLE_ENDIAN);
+        return ByteBuffer.wrap(buffer)
+                .slice(advancePosition(length), (int) length)
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    /** Consumes {@code length} bytes and returns a reader of them. */
+    public WireReader readSlice(long length) {
+        return new WireReader(buffer, advancePosition(length), (int) length);
     }
 
     public AustralisException createError(String cause) {
-        return AustralisException.corrupt("malformed data at byte " + buffer.position() + ": " + cause);
+        return AustralisException.corrupt("malformed data at byte " + position() + ": " + cause);
     }
 
-    private ByteBuffer require(long length) {
-        if (length < 0 || buffer.remaining() < length) {
-            throw createError("expected " + length + " bytes, but " + buffer.remaining() + " remain");
+    /** Consumes {@code length} bytes, and returns the index of the first. */
+    private int advancePosition(long length) {
+        int start = nextIndex;
+        if (length < 0 || end - start < length) {
+            throw createError("expected " + length + " bytes, but " + remaining() + " remain");
         }
-        return buffer;
+        nextIndex = start + (int) length;
+        return start;
+    }
+
+    private int getInt(int index) {
+        return (buffer[index] & 0xFF)
+                | (buffer[index + 1] & 0xFF) << 8
+                | (buffer[index + 2] & 0xFF) << 16
+                | buffer[index + 3] << 24;
     }
 }

@@ -7,37 +7,39 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.BiConsumer;
 
-/** Appends values to a growable byte array. */
+/** Appends values to a growable byte array. It avoids ByteBuffer, which is slow unless the optimizing compiler inlines it. */
 public final class WireWriter {
-    private ByteBuffer buffer;
+    private byte[] buffer;
+    private int size;
 
     public WireWriter() {
         this(128);
     }
 
     public WireWriter(int initialCapacity) {
-        buffer = ByteBuffer.allocate(initialCapacity).order(ByteOrder.LITTLE_ENDIAN);
+        buffer = new byte[initialCapacity];
     }
 
     public int size() {
-        return buffer.position();
+        return size;
     }
 
     /** Returns the backing array, valid up to {@link #size} and until the next write. */
     public byte[] array() {
-        return buffer.array();
+        return buffer;
     }
 
     public byte[] toByteArray() {
-        return Arrays.copyOf(buffer.array(), size());
+        return Arrays.copyOf(buffer, size);
     }
 
     public void clear() {
-        buffer.clear();
+        size = 0;
     }
 
     public void writeByte(int value) {
-        ensureCapacity(1).put((byte) value);
+        int start = advancePosition(1);
+        buffer[start] = (byte) value;
     }
 
     public void writeBoolean(boolean value) {
@@ -45,26 +47,31 @@ public final class WireWriter {
     }
 
     public void writeInt(int value) {
-        ensureCapacity(Integer.BYTES).putInt(value);
+        int start = advancePosition(Integer.BYTES);
+        buffer[start] = (byte) value;
+        buffer[start + 1] = (byte) (value >> 8);
+        buffer[start + 2] = (byte) (value >> 16);
+        buffer[start + 3] = (byte) (value >> 24);
     }
 
     public void writeLong(long value) {
-        ensureCapacity(Long.BYTES).putLong(value);
+        writeInt((int) value);
+        writeInt((int) (value >> 32));
     }
 
     public void writeDouble(double value) {
-        ensureCapacity(Double.BYTES).putDouble(value);
+        writeLong(Double.doubleToRawLongBits(value));
     }
 
     /** Writes an unsigned value in 1 to 10 bytes. */
     public void writeVarLong(long value) {
-        ByteBuffer target = ensureCapacity(10);
+
         long remainder = value;
         while ((remainder & ~0x7FL) != 0) {
-            target.put((byte) (remainder | 0x80));
+            writeByte((int) remainder | 0x80);
             remainder >>>= 7;
         }
-        target.put((byte) remainder);
+        writeByte((int) remainder);
     }
 
     public void writeEnum(Enum<?> value) {
@@ -79,7 +86,8 @@ public final class WireWriter {
 
     /** Writes bytes without a length. */
     public void writeRaw(byte[] bytes, int offset, int length) {
-        ensureCapacity(length).put(bytes, offset, length);
+        int start = advancePosition(length);
+        System.arraycopy(bytes, offset, buffer, start, length);
     }
 
     public void writeString(String value) {
@@ -95,18 +103,17 @@ public final class WireWriter {
 
     /** Appends {@code length} bytes and returns a view of them for bulk writes. It is valid until the next write. */
     public ByteBuffer reserve(int length) {
-        int start = ensureCapacity(length).position();
-        buffer.position(start + length);
-        return buffer.slice(start, length).order(ByteOrder.LITTLE_ENDIAN);
+        int start = advancePosition(length);
+        return ByteBuffer.wrap(buffer).slice(start, length).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    private ByteBuffer ensureCapacity(int length) {
-        if (buffer.remaining() < length) {
-            int capacity = Math.max(Math.addExact(size(), length), buffer.capacity() * 2);
-            buffer = ByteBuffer.wrap(Arrays.copyOf(buffer.array(), capacity))
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .position(size());
+    /** Appends {@code length} undefined bytes, and returns the index of the first. It may replace the array. */
+    private int advancePosition(int length) {
+        int start = size;
+        if (buffer.length - start < length) {
+            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(start, length), buffer.length * 2));
         }
-        return buffer;
+        size = start + length;
+        return start;
     }
 }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireWriter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.MissingInput;
@@ -21,15 +23,23 @@ public final class LiveBroadcaster {
     private static final long HISTORY_NANOS = 3 * Timestamps.SECOND;
     private static final long HISTORY_BYTES = 512 << 10;
 
-    private record Entry(FeedMessage.Data message, long publishNanos) {}
+    /** It is its own encoder, because a method reference would be allocated for each subscriber. */
+    private record Entry(FeedMessage.Data message, long publishNanos, int byteCount) implements Consumer<WireWriter> {
+        @Override
+        public void accept(WireWriter writer) {
+            message.write(writer);
+        }
+    }
 
     private static final class Subscriber {
+        final Session session;
         final long from;
         long nextSequence;
         boolean skippedSegments = true;
         boolean needsProgress = true;
 
-        Subscriber(long from, long nextSequence) {
+        Subscriber(Session session, long from, long nextSequence) {
+            this.session = session;
             this.from = from;
             this.nextSequence = nextSequence;
         }
@@ -59,7 +69,7 @@ public final class LiveBroadcaster {
 
     public void addSubscriber(Session session, long from) {
         expireHistory();
-        subscribers.put(session, new Subscriber(from, firstSequence));
+        subscribers.put(session, new Subscriber(session, from, firstSequence));
         onWritable(session);
     }
 
@@ -70,7 +80,7 @@ public final class LiveBroadcaster {
     public void onWritable(Session session) {
         Subscriber subscriber = subscribers.get(session);
         if (subscriber != null) {
-            sendPending(session, subscriber);
+            sendPending(subscriber);
         }
     }
 
@@ -88,9 +98,11 @@ public final class LiveBroadcaster {
         liveFrontier = Math.max(liveFrontier, segment.to());
         expireHistory();
         history.add(new Entry(
-                new FeedMessage.Data(segment.loadIntoMemory(), originNanos, isRevision), endpoint.monotonicNanos()));
+                new FeedMessage.Data(segment.loadIntoMemory(), originNanos, isRevision),
+                endpoint.monotonicNanos(),
+                segment.estimateBytes()));
         historyBytes += segment.estimateBytes();
-        subscribers.forEach(this::sendPending);
+        sendToAll();
     }
 
     /** Declares that everything before {@code frontier} can be fetched as stable. */
@@ -127,12 +139,19 @@ public final class LiveBroadcaster {
             progressScheduled = true;
             endpoint.scheduler().execute(() -> {
                 progressScheduled = false;
-                subscribers.forEach(this::sendPending);
+                sendToAll();
             });
         }
     }
 
-    private void sendPending(Session session, Subscriber subscriber) {
+    private void sendToAll() {
+        for (Subscriber subscriber : subscribers.values()) {
+            sendPending(subscriber);
+        }
+    }
+
+    private void sendPending(Subscriber subscriber) {
+        Session session = subscriber.session;
         if (subscriber.nextSequence < firstSequence) {
             subscriber.nextSequence = firstSequence;
             subscriber.skippedSegments = true;
@@ -161,7 +180,7 @@ public final class LiveBroadcaster {
         long oldestNanos = endpoint.monotonicNanos() - HISTORY_NANOS;
         while (!history.isEmpty()
                 && (historyBytes > HISTORY_BYTES || history.getFirst().publishNanos() < oldestNanos)) {
-            historyBytes -= history.removeFirst().message().segment().estimateBytes();
+            historyBytes -= history.removeFirst().byteCount();
             firstSequence++;
         }
     }

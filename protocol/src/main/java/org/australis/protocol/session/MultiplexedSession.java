@@ -126,7 +126,14 @@ final class MultiplexedSession implements Session {
     }
 
     void notifyMessage(WireReader message) {
-        invoke(target -> target.onMessage(this, message));
+        // Unlike the other callbacks, this one is frequent enough that a lambda's allocation matters.
+        if (!closed && handler != null) {
+            try {
+                handler.onMessage(this, message);
+            } catch (RuntimeException exception) {
+                reset(exception);
+            }
+        }
     }
 
     void notifyWritable() {

@@ -14,9 +14,19 @@ public record StreamSpan(BitSet streams, long from, long to) {
     /** Groups the spans that {@code spanFinder} returns for each stream index by span. */
     public static List<StreamSpan> collect(BitSet streams, IntFunction<List<Span>> spanFinder) {
         Map<Span, BitSet> streamsBySpan = new LinkedHashMap<>();
+        Span lastSpan = null;
+        BitSet lastStreams = null;
         for (int stream = streams.nextSetBit(0); stream >= 0; stream = streams.nextSetBit(stream + 1)) {
             for (Span span : spanFinder.apply(stream)) {
-                streamsBySpan.computeIfAbsent(span, _ -> new BitSet()).set(stream);
+                // Usually all streams have the same span.
+                if (lastStreams == null
+                        || lastSpan == null
+                        || span.from() != lastSpan.from()
+                        || span.to() != lastSpan.to()) {
+                    lastSpan = span;
+                    lastStreams = streamsBySpan.computeIfAbsent(span, _ -> new BitSet());
+                }
+                lastStreams.set(stream);
             }
         }
         List<StreamSpan> result = new ArrayList<>();
