@@ -24,6 +24,7 @@ public final class Main {
             TokenCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            AotCacheCommand.class,
             DemoCommand.class,
             ClusterCommand.class,
             BenchCommand.class,

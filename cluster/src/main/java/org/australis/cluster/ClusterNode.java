@@ -2,6 +2,7 @@ package org.australis.cluster;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.australis.cluster.admin.AdminService;
 import org.australis.cluster.admin.StatusService;
@@ -70,6 +71,11 @@ public final class ClusterNode {
     /** Returns whether the node has a copy of the catalog, without which it serves no client. */
     public boolean isReady() {
         return catalog.getSnapshot().getVersion() > 0;
+    }
+
+    /** Completes when this node first runs or reads a scan. */
+    public CompletableFuture<Void> awaitFirstScan() {
+        return fragments.awaitFirstScan();
     }
 
     public Catalog getCatalog() {

@@ -77,6 +77,7 @@ public final class Fragment {
     private boolean backgroundScheduled;
     private boolean revisionCheckScheduled;
     private boolean closed;
+    private long busyNanos;
 
     public Fragment(
             Environment environment,
@@ -122,6 +123,13 @@ public final class Fragment {
                 ? stableLane.getCursor()
                 : Math.min(stableLane.getCursor(), revision.lane().getCursor());
         return tentativeLane == null ? cursor : Math.min(cursor, tentativeLane.getCursor());
+    }
+
+    /** Returns the time that foreground steps have taken since the last call. */
+    public long takeBusyNanos() {
+        long nanos = busyNanos;
+        busyNanos = 0;
+        return nanos;
     }
 
     public void close() {
@@ -228,7 +236,9 @@ public final class Fragment {
             long timeoutNanos =
                     timeline.getDeadlineNanos() + (work == Work.REVISION ? timeline.getDeadlineNanos() / 8 : 0);
             union.getTurns().submit(timeoutNanos, findPosition(work), () -> {
+                long startNanos = environment.clock().monotonicNanos();
                 runForegroundWork();
+                busyNanos += environment.clock().monotonicNanos() - startNanos;
             });
         } else if (!backgroundScheduled && findBackgroundWork() != null) {
             backgroundScheduled = true;
@@ -368,6 +378,10 @@ public final class Fragment {
             reviser.finishRevision();
             if (revision.isLive()) {
                 pacer.recordLiveRevisionEnd(environment.clock().monotonicNanos());
+                // An input that is always late has a live change at every check, so backlog must use the gaps.
+                if (!reviser.hasLiveWork()) {
+                    startRevision();
+                }
             }
         }
         scheduleRevisionCheck();
@@ -384,17 +398,20 @@ public final class Fragment {
         });
     }
 
+    private boolean startRevision() {
+        return reviser.startRevision(
+                stableLane,
+                union.getStableFrontier(),
+                isStableLaneBlocked(
+                        tentativeLane != null && tentativeLane.lacksCurrentInput()
+                                ? BLOCKED_NANOS
+                                : BLOCKED_WITH_ALL_INPUT_NANOS));
+    }
+
     private void startDueRevision() {
         if (!closed) {
             long now = environment.clock().monotonicNanos();
-            if (pacer.allowsRevision(now)
-                    && reviser.startRevision(
-                            stableLane,
-                            union.getStableFrontier(),
-                            isStableLaneBlocked(
-                                    tentativeLane != null && tentativeLane.lacksCurrentInput()
-                                            ? BLOCKED_NANOS
-                                            : BLOCKED_WITH_ALL_INPUT_NANOS))) {
+            if (pacer.allowsRevision(now) && startRevision()) {
                 pacer.recordStart(now);
             }
             scheduleRevisionCheck();

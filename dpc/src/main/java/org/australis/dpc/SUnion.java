@@ -6,6 +6,7 @@ import java.util.Set;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.OriginTimeline;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class SUnion {
     private final Environment environment;
     private final FragmentInput input;
     private final OriginTimeline timeline;
-    private final long boundaryGrid;
+    private final TimeGrid boundaryGrid;
     private final TurnQueue turns;
     private final HealingWait healingWait = new HealingWait();
     private final Set<Listener> listeners = new LinkedHashSet<>();
@@ -46,9 +47,9 @@ public final class SUnion {
     /**
      * Creates a union that waits for a channel until other input is {@code deadlineNanos} old.
      *
-     * @param boundaryGrid frontiers are rounded down to multiples of it while input flows; 1 keeps every boundary
+     * @param boundaryGrid frontiers are rounded down to it while input flows
      */
-    public SUnion(Environment environment, FragmentInput input, long deadlineNanos, long boundaryGrid) {
+    public SUnion(Environment environment, FragmentInput input, long deadlineNanos, TimeGrid boundaryGrid) {
         this.boundaryGrid = boundaryGrid;
         this.environment = environment;
         this.input = input;
@@ -171,9 +172,7 @@ public final class SUnion {
     }
 
     private long roundToGrid(long time) {
-        return boundaryGrid == 1 || time < Timestamps.MIN_ROW_TIME || time == Timestamps.END
-                ? time
-                : time - Math.floorMod(time, boundaryGrid);
+        return boundaryGrid.roundDown(time);
     }
 
     /** A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary. */

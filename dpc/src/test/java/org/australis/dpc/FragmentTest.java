@@ -14,6 +14,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
@@ -38,7 +39,7 @@ class FragmentTest {
     private final Environment environment = world.addProcess("node", "r01").start();
     private final List<TestChannel> channels =
             List.of(new TestChannel("a"), new TestChannel("b"), new TestChannel("c"));
-    private final SUnion union = new SUnion(environment, new TestInput(), 2 * SECOND, 1);
+    private final SUnion union = new SUnion(environment, new TestInput(), 2 * SECOND, TimeGrid.FINEST);
     private final List<Emission> emissions = new ArrayList<>();
     private Fragment fragment;
     private long now;

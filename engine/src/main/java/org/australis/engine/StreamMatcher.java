@@ -1,6 +1,8 @@
 package org.australis.engine;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.TableDefinition;
@@ -12,10 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class StreamMatcher {
     private final TableDefinition table;
     private final @Nullable Projection predicate;
+    /** Null if the predicate reads the stream column. */
+    private final @Nullable Map<String, Boolean> resultsBySite;
 
-    private StreamMatcher(TableDefinition table, @Nullable Projection predicate) {
+    private StreamMatcher(TableDefinition table, @Nullable Expression predicate) {
         this.table = table;
-        this.predicate = predicate;
+        this.predicate = predicate == null ? null : Projection.compile(List.of(predicate));
+        resultsBySite = predicate == null || readsColumn(predicate, table.streamColumn()) ? null : new HashMap<>();
     }
 
     /**
@@ -24,11 +29,23 @@ public final class StreamMatcher {
      * @param streamPredicate a condition on the table's stream and site columns, or null to match every stream
      */
     public static StreamMatcher compile(TableDefinition table, @Nullable Expression streamPredicate) {
-        return new StreamMatcher(table, streamPredicate == null ? null : Projection.compile(List.of(streamPredicate)));
+        return new StreamMatcher(table, streamPredicate);
     }
 
     /** A stream or site name that is not a value of its column's type matches, because pruning must be conservative. */
     public boolean matches(String stream, String site) {
+        return resultsBySite == null
+                ? evaluatePredicate(stream, site)
+                : resultsBySite.computeIfAbsent(site, _ -> evaluatePredicate(null, site));
+    }
+
+    private static boolean readsColumn(Expression expression, int column) {
+        return (expression instanceof Expression.ColumnReference reference && reference.index() == column)
+                || (expression instanceof Expression.Call call
+                        && call.arguments().stream().anyMatch(argument -> readsColumn(argument, column)));
+    }
+
+    private boolean evaluatePredicate(@Nullable String stream, String site) {
         if (predicate == null) {
             return true;
         }

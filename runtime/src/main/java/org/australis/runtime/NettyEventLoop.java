@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
+import org.australis.core.io.RepeatingTimer;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +37,15 @@ final class NettyEventLoop implements Scheduler {
     private static final long BACKGROUND_PERIOD_NANOS = 20 * SLICE_NANOS;
 
     /**
-     * A loop that has run out of work polls again no sooner than this after its last poll. A wake-up costs more than
-     * many messages, and the messages of one turn share their frames.
+     * A loop wakes up once in this time on average, and at most {@link #WAKE_UP_BURST_COUNT} times more in a burst. A
+     * wake-up costs more than many messages, and the messages of one turn share their frames.
      */
-    private static final long MIN_WAKE_UP_INTERVAL_NANOS = 5 * SLICE_NANOS;
+    private static final long MIN_WAKE_UP_INTERVAL_NANOS = 6 * SLICE_NANOS;
+
+    private static final int WAKE_UP_BURST_COUNT = 3;
+
+    /** Repeating timers whose period is a multiple of this share their wake-ups. */
+    private static final long TIMER_GRID_NANOS = 50 * SLICE_NANOS;
 
     private static final long MAX_WAIT_NANOS = 60 * Timestamps.SECOND;
     private static final int OFFLOAD_THREAD_COUNT =
@@ -61,7 +67,7 @@ final class NettyEventLoop implements Scheduler {
     private final OrderedTasks backgroundTasks = new OrderedTasks();
     private long lastBackgroundNanos;
     private boolean backgroundPaused;
-    private long lastWakeUpNanos;
+    private long nextWakeUpNanos;
     private long coalescingResumeNanos;
     private final AtomicInteger offloadedCount = new AtomicInteger();
     private volatile boolean stopRequested;
@@ -166,6 +172,18 @@ final class NettyEventLoop implements Scheduler {
     }
 
     @Override
+    public Timer scheduleRepeatedly(long periodNanos, Runnable task) {
+        return new RepeatingTimer(
+                this,
+                () -> periodNanos % TIMER_GRID_NANOS != 0
+                        ? periodNanos
+                        : periodNanos
+                                + TIMER_GRID_NANOS / 2
+                                - (clock.monotonicNanos() + TIMER_GRID_NANOS / 2) % TIMER_GRID_NANOS,
+                task);
+    }
+
+    @Override
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
         return offloadTo(offloadPool, work);
     }
@@ -231,8 +249,8 @@ final class NettyEventLoop implements Scheduler {
             ioLoop.runNow();
             return;
         }
-        if (offloadedCount.get() == 0 && lastWakeUpNanos >= coalescingResumeNanos) {
-            LockSupport.parkNanos(lastWakeUpNanos + MIN_WAKE_UP_INTERVAL_NANOS - clock.monotonicNanos());
+        if (offloadedCount.get() == 0 && clock.monotonicNanos() >= coalescingResumeNanos) {
+            LockSupport.parkNanos(nextWakeUpNanos - clock.monotonicNanos());
         }
         long waitNanos = Math.min(timers.getFirstKey() - clock.monotonicNanos(), MAX_WAIT_NANOS);
         if (waitNanos <= 0) {
@@ -240,7 +258,9 @@ final class NettyEventLoop implements Scheduler {
         } else {
             ioLoop.run(waitNanos);
         }
-        lastWakeUpNanos = clock.monotonicNanos();
+        long now = clock.monotonicNanos();
+        nextWakeUpNanos = Math.clamp(nextWakeUpNanos, now - WAKE_UP_BURST_COUNT * MIN_WAKE_UP_INTERVAL_NANOS, now)
+                + MIN_WAKE_UP_INTERVAL_NANOS;
     }
 
     private void runTurn() {

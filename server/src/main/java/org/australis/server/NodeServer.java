@@ -101,6 +101,7 @@ public final class NodeServer implements AutoCloseable {
         SourceSender.deleteSpools(endpoint.storage());
         QuerySubscription.deleteSpools(endpoint.storage());
         ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
+        var _ = node.awaitFirstScan().thenRun(HeapPreToucher::startIfEnabled);
         node.start();
         return node;
     }

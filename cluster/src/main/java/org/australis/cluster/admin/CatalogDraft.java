@@ -34,6 +34,10 @@ final class CatalogDraft implements SqlCatalog {
         return state;
     }
 
+    long getNextQueryId() {
+        return lastQueryId + 1;
+    }
+
     long allocateQueryId() {
         return ++lastQueryId;
     }

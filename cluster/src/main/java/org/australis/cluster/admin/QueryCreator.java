@@ -82,6 +82,7 @@ final class QueryCreator {
             placer = new QueryPlacer(config, draft.getSnapshot(), unreachableNodes);
         }
         return placer.placeQuery(
+                draft.getNextQueryId(),
                 plan,
                 options,
                 plan.scans().stream()

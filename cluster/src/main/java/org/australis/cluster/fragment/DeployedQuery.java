@@ -1,7 +1,5 @@
 package org.australis.cluster.fragment;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.placement.ScanMembers;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
@@ -124,17 +123,7 @@ final class DeployedQuery {
         if (partition == null) {
             return List.of();
         }
-        List<String> homeNodes = config.listNodeNames(region);
-        List<String> members = new ArrayList<>(partition.members().stream()
-                .filter(homeNodes::contains)
-                .sorted()
-                .toList());
-
-        Collections.rotate(members, (int) (entry.id() % Math.max(1, members.size())));
-        partition.members().stream()
-                .filter(member -> !homeNodes.contains(member))
-                .forEach(members::add);
-        return members;
+        return ScanMembers.listByPreference(config, partition, entry.id());
     }
 
     /** Returns whether some chain reads a scan from {@code node} when nothing has failed. */

@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.LocalPartitions;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.placement.MeasuredLoad;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -42,13 +44,17 @@ public final class FragmentHost {
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
+    private final RedoExchange redoExchange;
     private long nextRestartNanos;
+    private boolean isPolling;
+    private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
     /** A blocked replica spools {@code spoolQuotaBytes} of its input, and fetches the rest again after healing. */
     public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions, long spoolQuotaBytes) {
         this.spoolQuotaBytes = spoolQuotaBytes;
         this.endpoint = endpoint;
         this.catalog = catalog;
+        redoExchange = new RedoExchange(endpoint, replicas);
         scans = new ScanHost(endpoint, partitions);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
@@ -57,16 +63,24 @@ public final class FragmentHost {
         Scheduler scheduler = endpoint.scheduler();
         endpoint.messenger().listen(Service.FEED, _ -> new FeedSessionHandler(this));
         endpoint.messenger().listen(Service.REPLICA_RECOVERY, _ -> new ReplicaUpload(this, scheduler));
+        LoadMeter meter = new LoadMeter(endpoint.environment().clock());
+        endpoint.rpc()
+                .register(
+                        MeasuredLoad.MEASURE_LOAD,
+                        _ -> CompletableFuture.completedFuture(meter.takeLoad(scans, replicas, queries)));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
         scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
-        scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, new RedoExchange(endpoint, replicas)::sendReports);
-        scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
-        scheduler.scheduleRepeatedly(MemoryGuard.PERIOD_NANOS, () -> MemoryGuard.enforceNodeQuota(replicas.values()));
+
         scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
             ingestFloors.shareReports();
             ingestFloors.updateFloors(queries);
         });
+    }
+
+    /** Completes when this node first runs or reads a scan, which is where the large flows of rows are. */
+    public CompletableFuture<Void> awaitFirstScan() {
+        return firstScan;
     }
 
     public List<ClusterStatus.FragmentStatus> listStatuses() {
@@ -84,6 +98,10 @@ public final class FragmentHost {
 
     @Nullable
     FeedProvider findProvider(FeedId feed, long consumerFrontier) {
+        startPolling();
+        if (feed instanceof FeedId.Scan) {
+            firstScan.complete(null);
+        }
         DeployedQuery query = queries.get(feed.queryId());
         if (query == null) {
             return null;
@@ -179,6 +197,7 @@ public final class FragmentHost {
         if (id == null) {
             return;
         }
+        startPolling();
         endpoint.scheduler().schedule(0, () -> startNextReplica(pendingIds));
         if (assignedFragments.contains(id) && findReplica(id) == null) {
             try {
@@ -189,10 +208,25 @@ public final class FragmentHost {
                         Objects.requireNonNull(queries.get(id.queryId())),
                         id);
                 replicas.put(id, replica);
+                if (id.stage() == 0) {
+                    firstScan.complete(null);
+                }
                 replica.applyCatalog();
             } catch (UncheckedIOException | AustralisException exception) {
                 LOG.warn("Cannot start a replica of {}: {}", id, exception.getMessage());
             }
+        }
+    }
+
+    /** A node that has never run a scan or a replica needs no frequent timer. */
+    private void startPolling() {
+        if (!isPolling) {
+            isPolling = true;
+            Scheduler scheduler = endpoint.scheduler();
+            scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, redoExchange::sendReports);
+            scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+            scheduler.scheduleRepeatedly(
+                    MemoryGuard.PERIOD_NANOS, () -> MemoryGuard.enforceNodeQuota(replicas.values()));
         }
     }
 

@@ -77,6 +77,10 @@ final class RunningScan implements FeedProvider, Fragment.Output {
         return input;
     }
 
+    long takeBusyNanos() {
+        return fragment.takeBusyNanos();
+    }
+
     boolean isClosed() {
         return closed;
     }

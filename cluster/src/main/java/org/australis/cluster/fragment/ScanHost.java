@@ -17,9 +17,9 @@ import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.OutputGrid;
-import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.FeedId;
+import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanHost {
     private static final long IDLE_TIMEOUT_NANOS = 100 * Timestamps.MILLISECOND;
+    private static final long SWEEP_PERIOD_NANOS = 225 * Timestamps.MILLISECOND;
     private static final long PREFERENCE_CHECK_PERIOD_NANOS = 2 * Timestamps.SECOND;
     /** Deadlines are rounded down to this, so that more scans share an SUnion. */
     private static final long DEADLINE_RESOLUTION_NANOS = 50 * Timestamps.MILLISECOND;
@@ -43,6 +44,7 @@ final class ScanHost {
     private final Map<ScanInput.Key, ScanInput> inputs = new LinkedHashMap<>();
     private final Map<ScanKey, RunningScan> scans = new LinkedHashMap<>();
     private final Map<ScanKey, Long> lastUseNanos = new HashMap<>();
+    private long nextSweepNanos;
 
     ScanHost(Endpoint endpoint, LocalPartitions partitions) {
         this.endpoint = endpoint;
@@ -83,7 +85,9 @@ final class ScanHost {
     void poll() {
         long now = endpoint.monotonicNanos();
         recomputations.releaseBlocks();
+        boolean hasStallChanged = false;
         for (ScanInput input : List.copyOf(inputs.values())) {
+            List<MissingInput> previousStall = input.getStalledOn();
             // Consumers wait at every member during a stall. When it ends, they return to the preferred one.
             if (input.updateStall(now)) {
                 closeScans(key -> {
@@ -91,7 +95,13 @@ final class ScanHost {
                     return scan.getInput().equals(input) && !isPreferred(key, scan);
                 });
             }
+            hasStallChanged |= !input.getStalledOn().equals(previousStall);
         }
+        // A pass over hundreds of scans is too slow for every poll.
+        if (!hasStallChanged && now < nextSweepNanos) {
+            return;
+        }
+        nextSweepNanos = now + SWEEP_PERIOD_NANOS;
         scans.forEach((key, scan) -> {
             if (scan.hasSubscribers()) {
                 lastUseNanos.put(key, now);
@@ -101,6 +111,10 @@ final class ScanHost {
             }
         });
         closeScans(key -> now - lastUseNanos.getOrDefault(key, now) > IDLE_TIMEOUT_NANOS);
+    }
+
+    long takeBusyNanos() {
+        return scans.values().stream().mapToLong(RunningScan::takeBusyNanos).sum();
     }
 
     void retainQueries(LongPredicate isRunning) {
@@ -135,12 +149,7 @@ final class ScanHost {
                 rowsEnd,
                 isFinal ? Long.MAX_VALUE : feed.membershipVersion(),
                 deadlineNanos,
-                chooseBoundaryGrid(query.getEntry().plan()));
-    }
-
-    private static long chooseBoundaryGrid(QueryPlan plan) {
-        long grid = OutputGrid.find(plan);
-        return grid <= MAX_BOUNDARY_GRID ? grid : Timestamps.computeGcd(grid, MAX_BOUNDARY_GRID);
+                OutputGrid.find(query.getEntry().plan()).limitWidth(MAX_BOUNDARY_GRID));
     }
 
     private ScanInput findOrCreateInput(ScanInput.Key key, PartitionView view) {

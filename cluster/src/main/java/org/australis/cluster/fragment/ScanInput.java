@@ -1,6 +1,5 @@
 package org.australis.cluster.fragment;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -16,6 +15,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.SUnion;
@@ -38,8 +38,9 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             long rowsEnd,
             long membershipVersion,
             long deadlineNanos,
-            long boundaryGrid) {}
+            TimeGrid boundaryGrid) {}
 
+    private static final long STALL_DESCRIPTION_PERIOD_NANOS = 500 * Timestamps.MILLISECOND;
     private static final long LONG_STALL_NANOS = 3 * Timestamps.SECOND;
 
     private record StreamChannel(PartitionView.StreamView stream) implements Channel {
@@ -64,6 +65,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     private final Map<Span, List<MissingInput>> missingBySpan = new HashMap<>();
     private List<MissingInput> stalledOn = List.of();
     private long lastInputNanos;
+    private long nextDescriptionNanos;
 
     private final Runnable resetListener;
 
@@ -113,6 +115,10 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         boolean receivesInput = channels.stream()
                 .anyMatch(channel ->
                         isActive.test(channel.stream()) && channel.stream().isSourceResponsive());
+        if (!receivesInput && !stalledOn.isEmpty() && now < nextDescriptionNanos) {
+            return false;
+        }
+        nextDescriptionNanos = now + STALL_DESCRIPTION_PERIOD_NANOS;
         stalledOn = receivesInput ? List.of() : describeStreams(MissingInput.Cause.ABSENT, isActive);
         if (!receivesInput && stalledOn.isEmpty()) {
             stalledOn = describeStreams(MissingInput.Cause.PAUSED, _ -> true);
@@ -133,7 +139,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public List<? extends Channel> getChannels() {
-        return channels;
+        return view.listFrontiers(key.streamIndexes());
     }
 
     @Override
@@ -187,7 +193,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public void onReceive(int[] streamIndexes, long from, long to, long originNanos) {
-        if (Arrays.stream(streamIndexes).anyMatch(key.streamIndexes()::get)) {
+        if (readsAnyStream(streamIndexes)) {
             clearCaches();
             boolean isLive = originNanos != PartitionView.NO_ORIGIN;
 
@@ -205,6 +211,15 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     @Override
     public void onReset() {
         resetListener.run();
+    }
+
+    private boolean readsAnyStream(int[] streamIndexes) {
+        for (int index : streamIndexes) {
+            if (key.streamIndexes().get(index)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private void clearCaches() {

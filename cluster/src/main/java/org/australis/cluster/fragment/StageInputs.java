@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
+import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.SUnion;
@@ -77,7 +78,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                 endpoint.environment(),
                 this,
                 query.getEntry().stages().get(id.stage()).deadlineNanos(),
-                1);
+                TimeGrid.FINEST);
         List<QueryPlan.StageInput> producers = query.getStage(id.stage()).inputs();
         for (int port = 0; port < producers.size(); port++) {
             if (producers.get(port).scan()) {

@@ -213,6 +213,10 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         return recovery.listPeers();
     }
 
+    long takeBusyNanos() {
+        return fragment == null ? 0 : fragment.takeBusyNanos();
+    }
+
     boolean isClosed() {
         return closed;
     }

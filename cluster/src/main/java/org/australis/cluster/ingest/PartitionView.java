@@ -1,9 +1,11 @@
 package org.australis.cluster.ingest;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
+import org.australis.dpc.FragmentInput;
 
 /** What scans read from the local member of an ingest partition: its committed and uncommitted rows. */
 public interface PartitionView {
@@ -90,4 +92,7 @@ public interface PartitionView {
     void addListener(Listener listener);
 
     void removeListener(Listener listener);
+
+    /** Returns the distinct pairs of committed and live frontier among some streams. The argument must not change. */
+    List<? extends FragmentInput.Channel> listFrontiers(BitSet streamIndexes);
 }

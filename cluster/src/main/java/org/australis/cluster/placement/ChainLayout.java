@@ -36,6 +36,7 @@ final class ChainLayout {
     private final ClusterConfig config;
     private final RegionTopology topology;
     private final NodeLoads loads;
+    private final NodeConnections connections;
     private final Set<String> unreachableNodes;
     private final QueryPlan plan;
     private final Placement placement;
@@ -47,12 +48,14 @@ final class ChainLayout {
             ClusterConfig config,
             RegionTopology topology,
             NodeLoads loads,
+            NodeConnections connections,
             Set<String> unreachableNodes,
             QueryPlan plan,
             Placement placement) {
         this.config = config;
         this.topology = topology;
         this.loads = loads;
+        this.connections = connections;
         this.unreachableNodes = unreachableNodes;
         this.plan = plan;
         this.placement = placement;
@@ -62,9 +65,11 @@ final class ChainLayout {
      * Returns the replicas of each partition of each stage. Call it once.
      *
      * @param inputRegions the regions that the query reads; the first chosen chain is in one of them
+     * @param nodesByScan the nodes that run each scan
      * @param farApart whether chosen chains are far from each other, or near
      */
-    List<List<List<String>>> assignNodes(QueryOptions options, List<String> inputRegions, boolean farApart) {
+    List<List<List<String>>> assignNodes(
+            QueryOptions options, List<String> inputRegions, List<List<String>> nodesByScan, boolean farApart) {
         int chainCount = Math.min(options.replicaCount(), config.nodes().size());
         options.regions().stream().distinct().forEach(region -> chains.add(new Chain(region, false)));
         while (chains.size() < chainCount) {
@@ -72,10 +77,11 @@ final class ChainLayout {
         }
         for (QueryPlan.Stage stage : plan.stages()) {
             List<List<String>> replicasByPartition = new ArrayList<>();
+            Set<String> peers = NodeConnections.listPeers(plan, replicasByStage.size(), nodesByScan, replicasByStage);
             for (int partition = 0; partition < stage.partitionCount(); partition++) {
                 List<Node> replicas = new ArrayList<>();
                 for (Chain chain : chains) {
-                    Node node = selectNode(stage, chain, replicas);
+                    Node node = selectNode(stage, chain, replicas, peers);
                     replicas.add(node);
                     chain.nodes.add(node.name());
                     chain.regions.add(node.region());
@@ -103,14 +109,20 @@ final class ChainLayout {
             }
         }
         return regions.preferMatching(region -> !unreachableNodes.containsAll(config.listNodeNames(region)))
-                .preferLowest(region -> config.listNodeNames(region).stream()
-                        .mapToDouble(loads::getLoad)
-                        .average()
-                        .orElseThrow())
+                .preferLowest(this::estimateRegionLoad)
                 .getFirst();
     }
 
-    private Node selectNode(QueryPlan.Stage stage, Chain chain, List<Node> replicas) {
+    /** Returns the load per node. Chains that need a node per stage gather in the regions that already use that many. */
+    private double estimateRegionLoad(String region) {
+        List<String> nodes = config.listNodeNames(region);
+        double activationLoad = placement == Placement.STAGED
+                ? connections.estimateActivationLoad(nodes, plan.stages().size())
+                : 0;
+        return (nodes.stream().mapToDouble(loads::getLoad).sum() + activationLoad) / nodes.size();
+    }
+
+    private Node selectNode(QueryPlan.Stage stage, Chain chain, List<Node> replicas, Set<String> peers) {
         List<String> replicaRegions = replicas.stream().map(Node::region).toList();
         Candidates<Node> nodes = new Candidates<>(config.nodes())
                 .preferMatching(node -> !replicas.contains(node))
@@ -134,7 +146,12 @@ final class ChainLayout {
                 .preferNearest(node -> topology.getRoundTripNanos(node.region(), chain.homeRegion))
                 .preferMatching(node -> chain.regions.contains(node.region()))
                 .preferMatching(node -> !unreachableNodes.contains(node.name()))
-                .preferLowest(node -> loads.getLoad(node.name()) + addedLoadsByNode.getOrDefault(node.name(), 0.0))
+                // The partitions of a stage exist to use several nodes.
+                .preferLowest(node -> Collections.frequency(
+                        chain.nodes.subList(countEarlierFragments(), chain.nodes.size()), node.name()))
+                .preferLowest(node -> loads.getLoad(node.name())
+                        + connections.estimateAddedLoad(node.name(), peers)
+                        + addedLoadsByNode.getOrDefault(node.name(), 0.0))
                 .getFirst();
     }
 

@@ -7,6 +7,8 @@ import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 
 /**
@@ -17,14 +19,19 @@ final class NodeLoads {
     private static final double VOTER_LOAD = 2;
     private static final double INGEST_MEMBER_LOAD = 4;
     private static final double FULL_SCAN_INPUT_LOAD = 3;
+    /** Merging the partial aggregates of a pane of 1 s or more is a burst that delays the node's other fragments. */
+    private static final double LONG_PANE_LOAD = 8;
+
     private static final double FULL_SCAN_LOAD_PER_MEMBER = 0.3;
     private static final double PRUNED_SCAN_FRACTION = 0.25;
 
     private final Map<String, Double> loadsByNode = new HashMap<>();
+    private final Map<String, String> regionsByNode = new HashMap<>();
     private final List<PartitionEntry> partitions;
 
     NodeLoads(ClusterConfig config, CatalogSnapshot snapshot) {
         partitions = snapshot.list(PartitionEntry.KIND);
+        config.nodes().forEach(node -> regionsByNode.put(node.name(), node.region()));
         config.catalogVoters().forEach(voter -> addLoad(voter, VOTER_LOAD));
         partitions.forEach(partition -> partition.members().forEach(member -> addLoad(member, INGEST_MEMBER_LOAD)));
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
@@ -36,11 +43,8 @@ final class NodeLoads {
 
     static double estimateFragmentLoad(QueryPlan plan, QueryPlan.Stage stage) {
         return stage.inputs().stream()
-                .mapToDouble(input -> input.scan()
-                        ? 1
-                                + FULL_SCAN_INPUT_LOAD
-                                        * estimateFraction(plan.scans().get(input.index()))
-                        : 1)
+                .mapToDouble(input ->
+                        input.scan() ? estimateScanInputLoad(plan.scans().get(input.index())) : 1)
                 .sum();
     }
 
@@ -60,12 +64,21 @@ final class NodeLoads {
         for (QueryPlan.Scan scan : plan.scans()) {
             for (PartitionEntry partition : partitions) {
                 if (partition.id().table().equals(scan.table())) {
-                    partition
-                            .members()
+                    partition.members().stream()
+                            .filter(member -> regionsByNode
+                                    .getOrDefault(member, "")
+                                    .equals(partition.id().region()))
                             .forEach(member -> addLoad(member, FULL_SCAN_LOAD_PER_MEMBER * estimateFraction(scan)));
                 }
             }
         }
+    }
+
+    private static double estimateScanInputLoad(QueryPlan.Scan scan) {
+        double paneSeconds = scan.root() instanceof PlanNode.WindowAggregate aggregate
+                ? (double) aggregate.slide() / Timestamps.SECOND
+                : 0;
+        return 1 + (FULL_SCAN_INPUT_LOAD + LONG_PANE_LOAD * Math.min(1, paneSeconds)) * estimateFraction(scan);
     }
 
     private static double estimateFraction(QueryPlan.Scan scan) {

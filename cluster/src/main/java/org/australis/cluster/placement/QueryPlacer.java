@@ -25,6 +25,7 @@ public final class QueryPlacer {
     private final ClusterConfig config;
     private final RegionTopology topology;
     private final NodeLoads loads;
+    private final NodeConnections connections;
     private final Set<String> unreachableNodes;
 
     /** {@code unreachableNodes} are used only where the alternative is a worse region. */
@@ -32,6 +33,7 @@ public final class QueryPlacer {
         this.config = config;
         this.topology = new RegionTopology(config, snapshot);
         this.loads = new NodeLoads(config, snapshot);
+        this.connections = new NodeConnections(config, snapshot);
         this.unreachableNodes = unreachableNodes;
     }
 
@@ -41,7 +43,7 @@ public final class QueryPlacer {
      * @param inputs the streams of each scan
      * @throws AustralisException if an option names an unknown region, or the bound cannot be met
      */
-    public Assignment placeQuery(QueryPlan plan, QueryOptions options, List<ScanStreams> inputs) {
+    public Assignment placeQuery(long queryId, QueryPlan plan, QueryOptions options, List<ScanStreams> inputs) {
         List<String> allRegions = topology.listRegions();
         for (String region : options.regions()) {
             if (!allRegions.contains(region)) {
@@ -54,12 +56,13 @@ public final class QueryPlacer {
                 .flatMap(input -> input.regions().stream())
                 .distinct()
                 .toList();
-        Layout layout = createLayout(plan, options, inputs, inputRegions, true);
+        List<List<String>> nodesByScan = connections.listScanNodes(queryId, plan, inputs);
+        Layout layout = createLayout(plan, options, inputs, inputRegions, nodesByScan, true);
         boolean regional = !inputRegions.isEmpty() && 2 * inputRegions.size() < allRegions.size();
         if (regional
                 && (isTight(maxDelayNanos, inputRegions)
                         || layout.budget().getSmallestMaxDelayNanos() > maxDelayNanos)) {
-            layout = createLayout(plan, options, inputs, inputRegions, false);
+            layout = createLayout(plan, options, inputs, inputRegions, nodesByScan, false);
         }
         DelayBudget budget = layout.budget();
         if (budget.getSmallestMaxDelayNanos() > maxDelayNanos) {
@@ -76,6 +79,7 @@ public final class QueryPlacer {
                 .mapToObj(scan -> new ScanAssignment(budget.getScanDeadlineNanos(scan, maxDelayNanos), Long.MAX_VALUE))
                 .toList();
         loads.addQuery(plan, stages);
+        connections.addQuery(plan, nodesByScan, replicasByStage);
         return new Assignment(scans, stages);
     }
 
@@ -90,15 +94,17 @@ public final class QueryPlacer {
             QueryOptions options,
             List<ScanStreams> inputs,
             List<String> inputRegions,
+            List<List<String>> nodesByScan,
             boolean farApart) {
         List<List<List<String>>> replicasByStage = new ChainLayout(
                         config,
                         topology,
                         loads,
+                        connections,
                         unreachableNodes,
                         plan,
                         options.plannerOptions().placement())
-                .assignNodes(options, inputRegions, farApart);
+                .assignNodes(options, inputRegions, nodesByScan, farApart);
         List<List<String>> regionsByStage = replicasByStage.stream()
                 .map(partitions -> partitions.stream()
                         .flatMap(List::stream)

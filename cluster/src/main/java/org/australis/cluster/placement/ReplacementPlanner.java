@@ -93,6 +93,17 @@ final class ReplacementPlanner {
         }
     }
 
+    /** Begins to move a replica, unless {@code newNode} runs a fragment of the same query. Returns whether it did. */
+    boolean startMove(MeasuredLoad.Replica replica, String oldNode, String newNode) {
+        QueryEntry query = findQuery(replica.query());
+        return query != null
+                && !query.dropped()
+                && query.stages().stream()
+                        .flatMap(stage -> stage.replicasByPartition().stream())
+                        .noneMatch(replicas -> replicas.contains(newNode))
+                && startReplacement(query, replica.stage(), replica.partition(), oldNode, List.of(newNode), true);
+    }
+
     /** Finishes a replacement or abandons it, if it is time to, given the fragments' statuses now and one round ago. */
     void advanceReplacement(
             ReplacementEntry entry, List<FragmentStatus> statuses, List<FragmentStatus> previousStatuses) {
@@ -133,17 +144,17 @@ final class ReplacementPlanner {
         return transaction.expectedVersions().isEmpty() ? null : transaction;
     }
 
-    /** Does nothing unless {@code oldNode} is one of several replicas and the fragment has no other replacement. */
-    private void startReplacement(
+    /** Returns false if {@code oldNode} is not a replica or is the only one and lost, or if the fragment has another replacement. */
+    private boolean startReplacement(
             QueryEntry query, int stage, int partition, String oldNode, List<String> candidates, boolean move) {
         List<String> replicas = new ArrayList<>(query.listReplicas(stage, partition));
         String name = ReplacementEntry.formatName(query.id(), stage, partition);
         if (!replicas.contains(oldNode)
-                || replicas.size() < 2
+                || (replicas.size() < 2 && !move)
                 || replicas.containsAll(candidates)
                 || snapshot.getEntryVersion(ReplacementEntry.KIND, name) != 0
                 || transaction.puts().containsKey(ReplacementEntry.KIND.toKey(name))) {
-            return;
+            return false;
         }
         String newNode = selector.selectNode(query, stage, partition, oldNode, candidates);
         ReplacementEntry entry =
@@ -151,6 +162,7 @@ final class ReplacementPlanner {
         replicas.add(newNode);
         setReplicas(entry, replicas);
         transaction.put(ReplacementEntry.KIND, name, entry);
+        return true;
     }
 
     /** Passes the home region of the evicted replica on to the new one. */

@@ -1,7 +1,9 @@
 package org.australis.cluster.placement;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -11,6 +13,7 @@ import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.ReplacementEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.Futures;
 import org.slf4j.Logger;
@@ -31,6 +34,7 @@ public final class ReplicaReplacer {
     private final LostRegionDetector lostRegions;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
     private final AbsenceTimer nodeTimer = new AbsenceTimer(LOST_TIMEOUT_NANOS);
+    private final LoadBalancer balancer = new LoadBalancer();
     private List<FragmentStatus> previousStatuses = List.of();
 
     /** {@code statusFetcher} returns the fragments of a node. */
@@ -68,7 +72,10 @@ public final class ReplicaReplacer {
                 lostRegions.resetTimers();
                 return CompletableFuture.completedFuture(false);
             }
-            return lostRegions.findLostRegions().thenCompose(this::probeNodes).thenCompose(this::planChanges);
+            return lostRegions
+                    .findLostRegions()
+                    .thenCompose(this::probeNodes)
+                    .thenCompose(nodes -> measureLoads(nodes).thenCompose(loads -> planChanges(nodes, loads)));
         });
     }
 
@@ -91,7 +98,22 @@ public final class ReplicaReplacer {
                         nodeTimer.findExpired(unreachableNodes, endpoint.monotonicNanos())));
     }
 
-    private CompletableFuture<Boolean> planChanges(ReplacementPlanner.ProbeResult nodes) {
+    /** Returns no loads while replicas are being replaced, since they would not show the outcome. */
+    private CompletableFuture<Map<String, MeasuredLoad>> measureLoads(ReplacementPlanner.ProbeResult nodes) {
+        Map<String, MeasuredLoad> loads = new TreeMap<>();
+        boolean isSettled = ReplacementPlanner.listReplacements(catalog.getSnapshot(), nodes.watched())
+                .isEmpty();
+        return Futures.collectAll(endpoint.config().listNodeNames(endpoint.region()).stream()
+                        .filter(node -> isSettled && nodes.reachable().contains(node))
+                        .map(node -> endpoint.rpc()
+                                .call(node, MeasuredLoad.MEASURE_LOAD, new AdminMethods.Ping(), NodeProbe.TIMEOUT_NANOS)
+                                .handle((load, error) -> error == null && loads.put(node, load) == null))
+                        .toList())
+                .thenApply(_ -> loads);
+    }
+
+    private CompletableFuture<Boolean> planChanges(
+            ReplacementPlanner.ProbeResult nodes, Map<String, MeasuredLoad> loads) {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         ReplacementPlanner planner = new ReplacementPlanner(endpoint.config(), snapshot, nodes);
         List<ReplacementEntry> replacements = ReplacementPlanner.listReplacements(snapshot, nodes.watched());
@@ -104,6 +126,7 @@ public final class ReplicaReplacer {
                     previousStatuses = statuses;
                     planner.startReplacements();
                     planner.startReturns(endpoint.region());
+                    balancer.balanceLoads(loads, planner::startMove);
                     Transaction transaction = planner.createTransaction();
                     if (transaction == null) {
                         return CompletableFuture.completedFuture(false);

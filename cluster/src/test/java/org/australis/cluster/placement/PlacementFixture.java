@@ -30,6 +30,7 @@ final class PlacementFixture {
 
     final ClusterConfig config;
     final InMemoryCatalog catalog = new InMemoryCatalog();
+    private long lastQueryId;
 
     PlacementFixture(int regionCount, int nodesPerRegion) {
         config = RingCluster.createConfig(regionCount, nodesPerRegion);
@@ -79,6 +80,7 @@ final class PlacementFixture {
 
     QueryPlacer.Assignment placeQuery(QueryPlacer placer, QueryPlan plan, String options) {
         return placer.placeQuery(
+                ++lastQueryId,
                 plan,
                 parseOptions(options),
                 List.of(ScanStreams.resolve(plan.scans().getFirst(), catalog.getSnapshot())));

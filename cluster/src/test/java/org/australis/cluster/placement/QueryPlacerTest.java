@@ -9,7 +9,9 @@ import static org.australis.core.time.Timestamps.MILLISECOND;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
@@ -131,7 +133,8 @@ class QueryPlacerTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 25})
-    void loadIsBalancedOverAllNodes(int nodesPerRegion) {
+    void fragmentsShareConnectionsAndNoNodeIsOverloaded(int nodesPerRegion) {
+        Set<String> scanConsumers = new TreeSet<>();
         PlacementFixture fixture = new PlacementFixture(12, nodesPerRegion);
         QueryPlacer placer = fixture.createPlacer();
         Map<String, Integer> loadsByNode = new TreeMap<>();
@@ -139,6 +142,8 @@ class QueryPlacerTest {
             boolean staged = query >= 170;
             Assignment assignment = fixture.placeQuery(
                     placer, createPlan(staged ? 8 : 1, 1, null), staged ? "placement = 'staged'" : "replicas = 2");
+            scanConsumers.addAll(
+                    assignment.stages().getFirst().replicasByPartition().getFirst());
             for (int stage = 0; stage < assignment.stages().size(); stage++) {
                 int load = stage == 0 ? 4 : 1;
                 assignment
@@ -149,9 +154,10 @@ class QueryPlacerTest {
                         .forEach(node -> loadsByNode.merge(node, load, Integer::sum));
             }
         }
-        assertThat(loadsByNode).hasSize(12 * nodesPerRegion);
-        assertThat(Collections.max(loadsByNode.values()) - Collections.min(loadsByNode.values()))
-                .isLessThanOrEqualTo(8);
+        // The 400 replicas that read 12 regions each need 12 connections per node, not per replica.
+        assertThat(scanConsumers).hasSizeBetween(24, 60);
+        // The total is 2,020, which is 56 for each of 36 nodes. A node takes 36 more before 12 new connections pay.
+        assertThat(Collections.max(loadsByNode.values())).isLessThanOrEqualTo(nodesPerRegion == 3 ? 56 + 36 : 56);
     }
 
     @Test

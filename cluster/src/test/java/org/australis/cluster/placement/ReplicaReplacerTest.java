@@ -26,6 +26,7 @@ class ReplicaReplacerTest {
     private final RingCluster ring = new RingCluster(1, 2, 2);
     private final InMemoryCatalog catalog = new InMemoryCatalog();
     private final Map<String, Long> frontiersByNode = new TreeMap<>();
+    private final Map<String, MeasuredLoad> loadsByNode = new TreeMap<>();
 
     @BeforeEach
     void startCluster() {
@@ -49,6 +50,11 @@ class ReplicaReplacerTest {
                     .register(
                             AdminMethods.PING,
                             ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+            endpoint.rpc()
+                    .register(
+                            MeasuredLoad.MEASURE_LOAD,
+                            _ -> CompletableFuture.completedFuture(
+                                    loadsByNode.getOrDefault(endpoint.name(), new MeasuredLoad(0, List.of()))));
             new ReplicaReplacer(endpoint, catalog.createView(endpoint.scheduler(), 0), this::fetchStatuses).start();
         });
     }
@@ -66,6 +72,18 @@ class ReplicaReplacerTest {
         ring.world.runFor(30 * SECOND);
         assertThat(listReplicas()).containsExactly(NEW_NODE, SURVIVOR);
         assertThat(catalog.getSnapshot().list(ReplacementEntry.KIND)).isEmpty();
+    }
+
+    @Test
+    void replicaLeavesABusyNodeOnceItsSuccessorHasCaughtUp() {
+        String busyNode = LOST_NODE;
+        frontiersByNode.putAll(Map.of(busyNode, 100L, SURVIVOR, 100L, NEW_NODE, 50L));
+        loadsByNode.put(busyNode, new MeasuredLoad(0.9, List.of(new MeasuredLoad.Replica("q", 0, 0, 0.6))));
+        ring.world.runFor(60 * SECOND);
+        assertThat(listReplicas()).containsExactly(busyNode, SURVIVOR, NEW_NODE);
+        frontiersByNode.put(NEW_NODE, 100L);
+        ring.world.runFor(60 * SECOND);
+        assertThat(listReplicas()).containsExactly(NEW_NODE, SURVIVOR);
     }
 
     @Test

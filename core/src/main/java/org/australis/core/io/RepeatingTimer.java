@@ -1,22 +1,25 @@
 package org.australis.core.io;
 
+import java.util.function.LongSupplier;
+
 /** Reschedules a task after each run. */
-final class RepeatingTimer implements Scheduler.Timer, Runnable {
+public final class RepeatingTimer implements Scheduler.Timer, Runnable {
     private final Scheduler scheduler;
-    private final long periodNanos;
+    private final LongSupplier delaySupplier;
     private final Runnable task;
     private Scheduler.Timer nextRun;
 
-    RepeatingTimer(Scheduler scheduler, long periodNanos, Runnable task) {
+    /** {@code delaySupplier} returns the nanoseconds until the next run. */
+    public RepeatingTimer(Scheduler scheduler, LongSupplier delaySupplier, Runnable task) {
         this.scheduler = scheduler;
-        this.periodNanos = periodNanos;
+        this.delaySupplier = delaySupplier;
         this.task = task;
-        nextRun = scheduler.schedule(periodNanos, this);
+        nextRun = scheduler.schedule(delaySupplier.getAsLong(), this);
     }
 
     @Override
     public void run() {
-        nextRun = scheduler.schedule(periodNanos, this);
+        nextRun = scheduler.schedule(delaySupplier.getAsLong(), this);
         task.run();
     }
 

@@ -31,7 +31,7 @@ public interface Scheduler {
 
     /** Runs a task after each {@code periodNanos} until the timer is cancelled. Missed runs are not made up. */
     default Timer scheduleRepeatedly(long periodNanos, Runnable task) {
-        return new RepeatingTimer(this, periodNanos, task);
+        return new RepeatingTimer(this, () -> periodNanos, task);
     }
 
     /**

@@ -30,20 +30,25 @@ final class JvmArguments {
         return nodeName + ".gc.log";
     }
 
-    static List<String> createForNode(Path clusterDirectory, String nodeName, LocalClusterOptions options) {
+    static List<String> createForNode(
+            Path clusterDirectory, String nodeName, LocalClusterOptions options, List<String> cacheOptions) {
         List<String> arguments = new ArrayList<>(COMMON_OPTIONS);
         arguments.add("-Xms" + options.heapMebibytes() + "m");
         arguments.add("-Xmx" + options.heapMebibytes() + "m");
 
-        // Otherwise the first correction pays for the page faults of the old generation.
-        arguments.add("-XX:+AlwaysPreTouch");
+        // -XX:+AlwaysPreTouch would delay a restart, and map the heaps of idle nodes.
+        arguments.add("-Daustralis.preTouchMebibytes=" + options.heapMebibytes());
+        // Caches and open panes live for seconds. Promoted, they would cause a full collection twice a minute.
+        arguments.add("-Xmn" + options.heapMebibytes() * 7 / 16 + "m");
+        arguments.addAll(List.of("-XX:SurvivorRatio=3", "-XX:TargetSurvivorRatio=90"));
         // Asynchronous, so that a busy disk does not extend a pause. The working directory is the log directory.
         arguments.add("-Xlog:async");
         arguments.add("-Xlog:gc:file=" + formatGcLogName(nodeName) + ":timemillis:filecount=2,filesize=8m");
         arguments.add("-XX:+PerfDisableSharedMem");
         arguments.addAll(List.of("-Dio.netty.allocator.type=pooled", "-Dio.netty.leakDetection.level=disabled"));
-        // Loading the query classes would otherwise cause a full collection.
-        arguments.add("-XX:MetaspaceSize=128m");
+        // Loading and compiling the query classes would otherwise cause full collections.
+        arguments.addAll(
+                List.of("-XX:MetaspaceSize=128m", "-XX:ReservedCodeCacheSize=192m", "-XX:SweeperThreshold=50"));
         // Halves the collection pauses where the kernel offers huge pages.
         if (System.getProperty("os.name", "").equals("Linux")) {
             arguments.add("-XX:+UseTransparentHugePages");
@@ -52,6 +57,7 @@ final class JvmArguments {
                 > Runtime.getRuntime().availableProcessors()) {
             arguments.add("-XX:TieredStopAtLevel=1");
         }
+        arguments.addAll(cacheOptions);
         arguments.addAll(options.jvmOptions());
         arguments.addAll(List.of(NODE_MAIN_CLASS, "--cluster", clusterDirectory.toString(), "--name", nodeName));
         return arguments;

@@ -38,6 +38,9 @@ public final class LocalCluster implements AutoCloseable {
     private static final String OPTIONS_FILE_NAME = "local-cluster.json";
     private static final int LOG_EXCERPT_LINE_COUNT = 15;
 
+    /** From this size on, an {@link AotCache} pays at the first start, and the nodes can starve the emulator. */
+    private static final int MIN_LARGE_NODE_COUNT = 24;
+
     private final ClusterDirectory directory;
     private final LocalClusterOptions options;
     private final ClusterConfig config;
@@ -121,13 +124,16 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void startProcesses() throws IOException {
+        if (isLarge()) {
+            AotCache.createIfMissing();
+        }
 
         if (options.wanProfile() != WanProfile.OFF) {
             startJvm(EMULATOR_NAME, JvmArguments.createForEmulator(directory.path()));
             waitUntilListening(EMULATOR_NAME, WanSettings.read(directory.path()).controlPort());
         }
         for (String name : listNodeNames()) {
-            startJvm(name, JvmArguments.createForNode(directory.path(), name, options));
+            startJvm(name, JvmArguments.createForNode(directory.path(), name, options, AotCache.listJvmOptions()));
         }
         listNodeNames().forEach(this::waitUntilNodeListens);
         waitUntilReady();
@@ -137,7 +143,12 @@ public final class LocalCluster implements AutoCloseable {
         if (stopped) {
             throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the cluster has been stopped");
         }
-        processes.startJvm(name, arguments);
+        // The emulator stands for a network, which does not slow down when the nodes are busy.
+        processes.startJvm(name, arguments, isLarge() && !name.equals(EMULATOR_NAME));
+    }
+
+    private boolean isLarge() {
+        return config.nodes().size() >= MIN_LARGE_NODE_COUNT;
     }
 
     /** Waits until every node has a copy of the catalog and the catalog accepts changes. */
@@ -270,8 +281,12 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Kills the node if it is running, and starts it again. It does not wait until the node listens. */
     public void restartNode(String name) throws IOException {
+        restartNode(name, AotCache.listJvmOptions());
+    }
+
+    void restartNode(String name, List<String> cacheOptions) throws IOException {
         killNode(name);
-        startJvm(name, JvmArguments.createForNode(directory.path(), name, options));
+        startJvm(name, JvmArguments.createForNode(directory.path(), name, options, cacheOptions));
     }
 
     /** Lets the processes outlive this JVM. */

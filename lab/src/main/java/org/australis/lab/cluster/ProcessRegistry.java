@@ -39,10 +39,10 @@ final class ProcessRegistry {
     }
 
     /** Starts a JVM with this JVM's class path. */
-    void startJvm(String name, List<String> arguments) throws IOException {
+    void startJvm(String name, List<String> arguments, boolean hasLowPriority) throws IOException {
         Files.createDirectories(pidDirectory);
         Files.createDirectories(logDirectory);
-        List<String> command = new ArrayList<>();
+        List<String> command = new ArrayList<>(hasLowPriority ? List.of("nice", "-n", "8") : List.of());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(List.of("-cp", resolveClassPath()));
         command.addAll(arguments);

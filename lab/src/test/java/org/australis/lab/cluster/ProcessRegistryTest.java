@@ -26,7 +26,7 @@ class ProcessRegistryTest {
 
     @Test
     void killsAPausedProcessThroughAnotherRegistry() throws IOException {
-        new ProcessRegistry(directory).startJvm("node", List.of(SleepingMain.class.getName()));
+        new ProcessRegistry(directory).startJvm("node", List.of(SleepingMain.class.getName()), false);
         ProcessRegistry registry = new ProcessRegistry(directory);
         assertThat(registry.listRunningNames()).containsExactly("node");
         registry.sendSignal("node", "STOP");
@@ -37,7 +37,7 @@ class ProcessRegistryTest {
     @Test
     void sparesAProcessWhoseStartTimeDiffersFromThePidFile() throws IOException {
         ProcessRegistry registry = new ProcessRegistry(directory);
-        registry.startJvm("node", List.of(SleepingMain.class.getName()));
+        registry.startJvm("node", List.of(SleepingMain.class.getName()), false);
         ProcessHandle process = registry.findProcess("node").orElseThrow();
         try {
             long earlierStart = ProcessIdentity.describeProcess(process).startTimeMillis() - 10_000;

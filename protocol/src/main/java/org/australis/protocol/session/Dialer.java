@@ -70,7 +70,13 @@ final class Dialer {
     }
 
     void scheduleReopen(MultiplexedSession session) {
+        messenger.scheduleTick();
         pendingSessions.put(session, messenger.getClock().monotonicNanos() + REOPEN_DELAY_NANOS);
+    }
+
+    /** Returns whether every session is open on a direct link. */
+    boolean isSettled() {
+        return link != null && !link.isRelayed() && pendingSessions.isEmpty();
     }
 
     void onLinkClose(Link closedLink) {

@@ -43,6 +43,7 @@ final class Link {
     private final Principal principal;
     private final @Nullable Dialer dialer;
     private final long heartbeatIdleNanos;
+    private final boolean isControl;
     private final PeerClock peerClock = new PeerClock();
     private final FrameWriter writer;
     private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
@@ -70,6 +71,7 @@ final class Link {
         this.principal = principal;
         this.dialer = dialer;
         heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
+        isControl = trafficClass == TrafficClass.CONTROL;
         writer = new FrameWriter(connection, messenger.getClock(), peerClock);
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();
@@ -158,9 +160,15 @@ final class Link {
         }
     }
 
-    void tick(long now) {
-        unacknowledgedTickCount = writer.hasBytesInFlight() ? unacknowledgedTickCount + 1 : 0;
-        if (++silentTickCount > SILENCE_TIMEOUT_TICKS && !connection.hasUndeliveredFrames()) {
+    /** Returns whether the link carries only requests, whose timeouts need no frequent ticks. */
+    boolean isControl() {
+        return isControl;
+    }
+
+    void tick(long now, int tickCount) {
+        silentTickCount += tickCount;
+        unacknowledgedTickCount = writer.hasBytesInFlight() ? unacknowledgedTickCount + tickCount : 0;
+        if (silentTickCount > SILENCE_TIMEOUT_TICKS && !connection.hasUndeliveredFrames()) {
             close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
         } else if (now - writer.getLastSendTime() >= heartbeatIdleNanos) {
             requestFlush();
@@ -264,8 +272,7 @@ final class Link {
 
     private WireReader readMessage(WireReader reader) {
         if (partialMessage == null) {
-            ByteBuffer view = reader.readView(reader.readVarLong());
-            return new WireReader(view.array(), view.arrayOffset(), view.remaining());
+            return reader.readSlice(reader.readVarLong());
         }
         WireWriter message = appendChunk(reader);
         partialMessage = null;

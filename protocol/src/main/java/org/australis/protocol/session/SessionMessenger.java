@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
 public final class SessionMessenger implements Messenger {
     private static final long TICK_NANOS = 50 * Timestamps.MILLISECOND;
+
+    /** An endpoint that has only working CONTROL links runs this many ticks at once, so an idle node rarely wakes up. */
+    private static final int IDLE_TICKS_PER_RUN = 7;
     /** Two of the slower heartbeat intervals. */
     private static final long RESPONSIVE_NANOS = 1500 * Timestamps.MILLISECOND;
 
@@ -44,7 +47,8 @@ public final class SessionMessenger implements Messenger {
     private final Map<String, List<Link>> linksByPeer = new LinkedHashMap<>();
     private final ArrayDeque<Link> linksToFlush = new ArrayDeque<>();
     private @Nullable WireWriter spareBuffer;
-    private boolean tickScheduled;
+    private Scheduler.@Nullable Timer tickTimer;
+    private int ticksPerRun;
     private Handshake.PeerKind peerKind = Handshake.PeerKind.CLIENT;
 
     /** See {@code Endpoints.create} for the parameters. */
@@ -211,27 +215,40 @@ public final class SessionMessenger implements Messenger {
         }
     }
 
-    private void scheduleTick() {
-        if (!tickScheduled) {
-            tickScheduled = true;
-            getScheduler().schedule(TICK_NANOS, this::tick);
+    void scheduleTick() {
+        setTicksPerRun(1);
+    }
+
+    /** A {@code count} of 0 stops the ticks. */
+    private void setTicksPerRun(int count) {
+        if (count != ticksPerRun) {
+            ticksPerRun = count;
+            if (tickTimer != null) {
+                tickTimer.cancel();
+            }
+            tickTimer = count == 0 ? null : getScheduler().scheduleRepeatedly(count * TICK_NANOS, this::tick);
         }
     }
 
     private void tick() {
-        tickScheduled = false;
-        if (dialers.isEmpty() && linksByPeer.isEmpty()) {
-            return;
-        }
-        scheduleTick();
+        int tickCount = ticksPerRun;
         long now = getClock().monotonicNanos();
         List<Link> links = new ArrayList<>();
         linksByPeer.values().forEach(links::addAll);
-        links.forEach(link -> link.tick(now));
+        boolean isIdle = true;
+        for (Link link : links) {
+            link.tick(now, tickCount);
+            isIdle &= link.isControl();
+        }
         for (Map.Entry<DialerKey, Dialer> entry : new ArrayList<>(dialers.entrySet())) {
             if (!entry.getValue().tick(now)) {
                 dialers.remove(entry.getKey());
             }
+        }
+        if (dialers.isEmpty() && linksByPeer.isEmpty()) {
+            setTicksPerRun(0);
+        } else if (isIdle && dialers.values().stream().allMatch(Dialer::isSettled)) {
+            setTicksPerRun(IDLE_TICKS_PER_RUN);
         }
     }
 }

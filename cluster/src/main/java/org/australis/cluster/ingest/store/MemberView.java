@@ -23,6 +23,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dpc.FragmentInput;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
 public final class MemberView implements PartitionView {
@@ -49,6 +50,7 @@ public final class MemberView implements PartitionView {
     private final List<MemberStream> streams = new ArrayList<>();
 
     private List<MemberStream> committedStreams = List.of();
+    private final FrontierCache frontiers = new FrontierCache();
     private long consumerFloor = Timestamps.BEGINNING;
 
     MemberView(PartitionStore store, Clock clock) {
@@ -60,6 +62,11 @@ public final class MemberView implements PartitionView {
     @Override
     public List<? extends StreamView> getStreams() {
         return committedStreams;
+    }
+
+    @Override
+    public List<? extends FragmentInput.Channel> listFrontiers(BitSet streamIndexes) {
+        return frontiers.listFrontiers(streams, streamIndexes);
     }
 
     @Override
@@ -154,6 +161,7 @@ public final class MemberView implements PartitionView {
 
     /** Removes all listeners and tells them to start again. */
     public void resetListeners() {
+        frontiers.clear();
         int streamCount = store.getCommitted().getStreams().size();
         committedStreams = List.copyOf(streams.subList(0, streamCount));
         List<Listener> removedListeners = List.copyOf(listeners);
@@ -194,6 +202,7 @@ public final class MemberView implements PartitionView {
         for (StreamSpan part : parts) {
             part.streams().stream().forEach(index -> streams.get(index).received.add(part.from(), part.to()));
         }
+        frontiers.clear();
         if (originNanos != NO_ORIGIN) {
             recordSourceActivity(segment.streams());
         }
@@ -207,6 +216,7 @@ public final class MemberView implements PartitionView {
     }
 
     void notifyCommit() {
+        frontiers.clear();
         listeners.forEach(Listener::onCommit);
     }
 
