@@ -1,6 +1,7 @@
 package org.australis.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.SQLException;
 import java.util.List;
@@ -84,6 +85,12 @@ class TableFunctionTest {
                 SELECT amount FROM TABLE(THROTTLE((SELECT * FROM b WHERE amount < 3) PARTITION BY x ORDER BY (k, amount DESC),
                                                   DESCRIPTOR(ts), INTERVAL '1' SECOND))""";
         assertThat(runQuery(select, 0, "0 1, 0 2, 0 3, 5 1")).containsExactly("0: 2.00");
+    }
+
+    @Test
+    void lagWithoutAWindowIsRefused() {
+        assertThatThrownBy(() -> TestTables.planQuery("SELECT LAG(x) FROM a"))
+                .hasMessageStartingWith("line 1, column 8: LAG is a window function; add OVER");
     }
 
     @Test

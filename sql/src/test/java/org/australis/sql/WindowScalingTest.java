@@ -48,14 +48,19 @@ class WindowScalingTest {
             StatementParser.parseScript("CREATE TABLE t (ts TIMESTAMP(9), k INT PRIMARY KEY, x DOUBLE);"
                     + " CREATE REFERENCE TABLE r (ts TIMESTAMP(9), k INT, x DOUBLE)"));
 
-    private record Cost(long cpuNanos, long peakStateBytes) {}
+    /** {@code peakRetainedBytes} is measured only at boundaries, and so omits the pending batch. */
+    private record Cost(long cpuNanos, long peakStateBytes, long peakRetainedBytes) {}
 
-    /** $k is a partitioned table argument, $w a window, $s an interval of 10 s, and $n a tenth of the row count, which is the size of r. $b bounds a join to 10 s, and the tolerance $e admits about one partner in that time. */
+    /**
+     * $k is a partitioned table argument, $w a window, $s an interval of 10 s, and $n a tenth of the row count, which is
+     * the size of r. $b bounds a join to 10 s, and the tolerance $e admits about one partner in that time. The tolerance
+     * $t keeps the number of links per row constant, and with it the size of the clusters.
+     */
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiterString = "==>", quoteCharacter = '~', textBlock = """
             SESSION ==> SELECT * FROM TABLE(SESSION($k, $s))
             CLUSTER, dense ==> SELECT * FROM TABLE(CLUSTER($k, $s, DESCRIPTOR(x), 350, 3 * $s))
-            CLUSTER, 64 ms ==> SELECT * FROM TABLE(CLUSTER($k, INTERVAL '64' MILLISECOND, DESCRIPTOR(x), 3.5, $s))
+            CLUSTER, sparse ==> SELECT * FROM TABLE(CLUSTER($k, INTERVAL '64' MILLISECOND, DESCRIPTOR(x), $t, $s))
             THROTTLE ==> SELECT * FROM TABLE(THROTTLE($k, $s))
             CUMULATE ==> SELECT SUM(x) FROM TABLE(CUMULATE(TABLE t, DESCRIPTOR(ts), $s, 5 * $s)) GROUP BY window_end, k
             RANGE ==> SELECT AVG(x) OVER (PARTITION BY k ORDER BY ts RANGE $s PRECEDING) FROM t
@@ -117,7 +122,7 @@ class WindowScalingTest {
                 "SELECT LAG(x) OVER w, COUNT(DISTINCT x) OVER (w ROWS 9 PRECEDING) FROM t WINDOW w AS (ORDER BY ts)"
             })
     void expiredStateIsReleased(String select) {
-        assertThat(measureCost(select, 50_000, true).peakStateBytes()).isLessThan(5000);
+        assertThat(measureCost(select, 50_000, true).peakRetainedBytes()).isLessThan(5000);
     }
 
     /** Returns the lowest CPU time of several runs. */
@@ -127,7 +132,9 @@ class WindowScalingTest {
                 .replace("$s", "INTERVAL '10' SECOND")
                 .replace("$b", "l.k = s.k AND l.ts <> s.ts AND ABS(s.ts - l.ts) <= INTERVAL '5' SECOND")
                 .replace("$e", String.valueOf(5000.0 / rowCount))
+                .replace("$t", String.valueOf(350_000.0 / rowCount))
                 .replace("$n", String.valueOf(rowCount / 10));
+
         SqlText text = SqlText.of(select);
         BoundQuery query = new NameResolver(CATALOG).bindQuery(text);
         PlanNode root = OperatorPlanner.planQuery(query.relation(), query.schema(), text.start())
@@ -141,21 +148,23 @@ class WindowScalingTest {
         List<Batch> batches = generateBatches(rowCount, hasOneKey ? 1 : rowCount / 100);
         long bestNanos = Long.MAX_VALUE;
         long peakStateBytes = 0;
+        long peakRetainedBytes = 0;
         for (int run = 0; run < RUN_COUNT; run++) {
             long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             Pipeline pipeline = factory.create();
             long outputRowCount = 0;
             for (Batch batch : batches) {
                 pipeline.accept(0, batch);
+                peakStateBytes = Math.max(peakStateBytes, pipeline.estimateStateBytes());
                 outputRowCount +=
                         pipeline.advance(batch.times()[BATCH_ROW_COUNT - 1] + 1).rowCount();
-                peakStateBytes = Math.max(peakStateBytes, pipeline.estimateStateBytes());
+                peakRetainedBytes = Math.max(peakRetainedBytes, pipeline.estimateStateBytes());
             }
             outputRowCount += pipeline.advance(Timestamps.END).rowCount();
             bestNanos = Math.min(bestNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
             assertThat(outputRowCount).isPositive();
         }
-        return new Cost(bestNanos, peakStateBytes);
+        return new Cost(bestNanos, Math.max(peakStateBytes, peakRetainedBytes), peakRetainedBytes);
     }
 
     /** Generates rows that are evenly spaced over 100 s, with uniformly random keys and values. */

@@ -6,9 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.RowHash;
@@ -20,13 +17,14 @@ import org.australis.engine.plan.PlanNode;
  * nearest active neighbor on each side, however dense the input is.
  */
 final class ClusterTable extends LinkedRowTable {
-    private static final int INDEX_ENTRY_BYTES = 80;
+    private static final int INDEX_ENTRY_BYTES = 32;
+    private static final int INDEX_OVERHEAD_BYTES = 128;
 
     private final PlanNode.ClusterAssign node;
     private final ValueTolerance tolerance;
 
     /** The latest row of each value code: at {@code 2 * key}, or for NULL at {@code 2 * key + 1}. It may be inactive. */
-    private final Int2ObjectMap<TreeMap<Long, Integer>> valueIndexes = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<ValueIndex> valueIndexes = new Int2ObjectOpenHashMap<>();
 
     /** By row: its parent. A root is the row of its cluster with the smallest time and then value. */
     private int[] parents = {};
@@ -58,12 +56,12 @@ final class ClusterTable extends LinkedRowTable {
             parents[row] = row;
             nextRows[row] = row;
             lastRows[row] = row;
-            TreeMap<Long, Integer> index = valueIndexes.computeIfAbsent(
-                    2 * keyIds[row - firstRow] + (values.isNull(row) ? 1 : 0), _ -> new TreeMap<>());
+            ValueIndex index = valueIndexes.computeIfAbsent(
+                    2 * keyIds[row - firstRow] + (values.isNull(row) ? 1 : 0), _ -> new ValueIndex());
             long code = ValueTolerance.encodeValue(values, row);
             linkNeighbor(index, row, code, true);
             linkNeighbor(index, row, code, false);
-            indexEntryCount += index.put(code, row) == null ? 1 : 0;
+            indexEntryCount += index.putRow(code, row) ? 1 : 0;
         }
     }
 
@@ -82,26 +80,46 @@ final class ClusterTable extends LinkedRowTable {
 
     @Override
     long estimateLinkBytes() {
-        return 3L * Integer.BYTES * parents.length + (long) INDEX_ENTRY_BYTES * (indexEntryCount + valueIndexes.size());
+        return 3L * Integer.BYTES * parents.length
+                + (long) INDEX_ENTRY_BYTES * indexEntryCount
+                + (long) INDEX_OVERHEAD_BYTES * valueIndexes.size();
     }
 
     /** Links {@code row} to the nearest active row on one side of its value, and removes the inactive rows between. */
-    private void linkNeighbor(NavigableMap<Long, Integer> index, int row, long code, boolean isBelow) {
+    private void linkNeighbor(ValueIndex index, int row, long code, boolean isBelow) {
         while (true) {
-            Map.Entry<Long, Integer> entry = isBelow ? index.floorEntry(code) : index.higherEntry(code);
+            ValueIndex.Entry entry = isBelow ? index.findBelow(code, true) : index.findAbove(code);
             if (entry == null) {
                 return;
             }
-            int neighbor = entry.getValue();
+            int neighbor = entry.row();
             if (getTime(row) <= getTime(neighbor) + node.gap()
                     && getTime(row) < getTime(findRoot(neighbor)) + node.maxDuration()) {
-                if (tolerance.matchesCodes(code, entry.getKey())) {
+                if (tolerance.matchesCodes(code, entry.code())) {
                     mergeClusters(findRoot(row), findRoot(neighbor));
+                    removeCoveredRows(index, entry, code, isBelow);
                 }
                 return;
             }
-            index.remove(entry.getKey());
+            index.removeCode(entry.code());
             indexEntryCount--;
+        }
+    }
+
+    /**
+     * Removes the rows, from {@code neighbor} outward, that lie between the new value {@code code} and a later row within its
+     * tolerance. Any row that could link to one of them links to one of those two, so dense input keeps the index small.
+     */
+    private void removeCoveredRows(ValueIndex index, ValueIndex.Entry neighbor, long code, boolean isBelow) {
+        ValueIndex.Entry inner = neighbor;
+        while (true) {
+            ValueIndex.Entry outer = isBelow ? index.findBelow(inner.code(), false) : index.findAbove(inner.code());
+            if (outer == null || outer.row() < inner.row() || !tolerance.matchesCodes(code, outer.code())) {
+                return;
+            }
+            index.removeCode(inner.code());
+            indexEntryCount--;
+            inner = outer;
         }
     }
 

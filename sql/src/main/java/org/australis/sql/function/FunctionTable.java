@@ -33,6 +33,7 @@ public final class FunctionTable {
             "RAND_INTEGER",
             "RANDOM",
             "UUID");
+    private static final Set<String> WINDOW_FUNCTION_NAMES = Set.of("ROW_NUMBER", "RANK", "DENSE_RANK", "LAG", "LEAD");
     private static final Set<String> FUNCTIONS_OF_ARRAYS =
             Set.of("CASE", "COALESCE", "IF", "IFNULL", "IS NULL", "IS NOT NULL");
     private static final FunctionTable INSTANCE = new FunctionTable();
@@ -53,6 +54,9 @@ public final class FunctionTable {
     /** Refuses a name that is not a function, and otherwise returns it. */
     public static String requireFunction(String name) {
         refuseNondeterministicName(name);
+        if (WINDOW_FUNCTION_NAMES.contains(name)) {
+            throw AustralisException.invalid(name + " is a window function; add OVER (PARTITION BY ... ORDER BY ...)");
+        }
         if (!INSTANCE.definitions.containsKey(name)) {
             throw AustralisException.invalid("function or operator " + name + " is unknown or not supported");
         }
