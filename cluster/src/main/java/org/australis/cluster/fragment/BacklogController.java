@@ -11,6 +11,8 @@ final class BacklogController {
     private static final long REVISION_HISTORY_NANOS = 15 * Timestamps.SECOND;
 
     private static final int STANDBY_QUOTA_DIVISOR = 32;
+    /** A fetch that the quota interrupts no longer shares the producer's reads with the others, so a redo gets more. */
+    private static final int REDO_QUOTA_FACTOR = 3;
 
     private final Endpoint endpoint;
     private final DeployedQuery query;
@@ -67,8 +69,15 @@ final class BacklogController {
                     sampledLiveFrontier, query.getStage(id.stage()).lookback());
             sampledLiveFrontier = liveFrontier;
         }
-        if (isBehind) {
-            inputs.applyQuota(role.isStandby() ? quotaBytes / STANDBY_QUOTA_DIVISOR : quotaBytes, neededFrom);
+        if (isBehind && role.isFarBehind(now)) {
+            boolean isRedoing = inputs.hasStableInputAfter(cursor);
+            if (isRedoing) {
+                inputs.recordStableProgress();
+            }
+            long activeQuotaBytes = isRedoing ? REDO_QUOTA_FACTOR * quotaBytes : quotaBytes;
+            inputs.applyQuota(role.isStandby() ? quotaBytes / STANDBY_QUOTA_DIVISOR : activeQuotaBytes, neededFrom);
+        } else if (isBehind) {
+            inputs.applyQuota(quotaBytes, Timestamps.BEGINNING);
         }
     }
 

@@ -157,6 +157,10 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                 .reduce(Timestamps.BEGINNING, Math::max);
     }
 
+    void recordStableProgress() {
+        channels.forEach(channel -> channel.getReceiver().recordConsumerProgress());
+    }
+
     void setFetchPostponed(boolean isPostponed) {
         channels.forEach(channel -> channel.getReceiver().setFetchPostponed(isPostponed));
     }

@@ -66,6 +66,10 @@ final class BacklogFetcher implements SessionHandler {
         }
     }
 
+    void recordConsumerProgress() {
+        nextGapRetryNanos = Math.max(nextGapRetryNanos, endpoint.monotonicNanos() + BLOCKED_NANOS);
+    }
+
     boolean isPostponed() {
         return postponed;
     }

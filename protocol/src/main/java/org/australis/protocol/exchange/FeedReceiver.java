@@ -186,6 +186,11 @@ public final class FeedReceiver {
         fetcher.setPostponed(isPostponed);
     }
 
+    /** Notes that the consumer's stable lane advances, so that it needs no tentative history. */
+    public void recordConsumerProgress() {
+        fetcher.recordConsumerProgress();
+    }
+
     public boolean isFetchingStable() {
         return fetcher.isFetchingStable() || (fetcher.isPostponed() && hasStableBacklog());
     }
