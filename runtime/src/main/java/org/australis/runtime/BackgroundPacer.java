@@ -18,7 +18,7 @@ final class BackgroundPacer {
     /** Also bounds the pauses to four fifths of the time, so a busy machine does not starve a correction. */
     private static final int PAUSE_FACTOR = 4;
 
-    private static final long MAX_PAUSE_NANOS = 200 * Timestamps.MILLISECOND;
+    private static final long MAX_PAUSE_NANOS = 600 * Timestamps.MILLISECOND;
 
     private final Clock clock;
     private final LongSupplier threadCpuNanos;

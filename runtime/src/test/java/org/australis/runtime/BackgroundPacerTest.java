@@ -29,7 +29,7 @@ class BackgroundPacerTest implements Clock {
 
     @Test
     void limitsThePauseAfterASuspensionOfTheProcess() {
-        assertThat(runStep(1, 60_000)).isEqualTo(200 * MILLISECOND);
+        assertThat(runStep(1, 60_000)).isEqualTo(600 * MILLISECOND);
     }
 
     private long runStep(long cpuMillis, long stallMillis) {

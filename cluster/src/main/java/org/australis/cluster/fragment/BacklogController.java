@@ -11,9 +11,9 @@ final class BacklogController {
     private static final long REVISION_HISTORY_NANOS = 15 * Timestamps.SECOND;
 
     /** A redo that follows a backlog while it is committed has no input for moments. */
- private static final long MIN_BLOCKED_NANOS = 2 * Timestamps.SECOND;
+    private static final long MIN_BLOCKED_NANOS = 2 * Timestamps.SECOND;
 
- private static final int STANDBY_QUOTA_DIVISOR = 32;
+    private static final int STANDBY_QUOTA_DIVISOR = 32;
     /** A fetch that the quota interrupts no longer shares the producer's reads with the others, so a redo gets more. */
     private static final int REDO_QUOTA_FACTOR = 3;
 
@@ -31,7 +31,7 @@ final class BacklogController {
     private boolean isBehind = true;
     private boolean postponesFetches;
     private long lastRedoNanos = Long.MIN_VALUE / 2;
- private long nextSampleNanos;
+    private long nextSampleNanos;
     private long sampledLiveFrontier = Timestamps.BEGINNING;
     private long neededFrom = Timestamps.BEGINNING;
 
@@ -75,10 +75,12 @@ final class BacklogController {
         }
         if (isBehind && role.isFarBehind(now)) {
             boolean isRedoing = inputs.hasStableInputAfter(cursor);
-            if (isRedoing) { lastRedoNanos = now;
+            if (isRedoing) {
+                lastRedoNanos = now;
                 inputs.recordStableProgress();
             }
-            long activeQuotaBytes = now - lastRedoNanos < MIN_BLOCKED_NANOS ? REDO_QUOTA_FACTOR * quotaBytes : quotaBytes;
+            long activeQuotaBytes =
+                    now - lastRedoNanos < MIN_BLOCKED_NANOS ? REDO_QUOTA_FACTOR * quotaBytes : quotaBytes;
             inputs.applyQuota(role.isStandby() ? quotaBytes / STANDBY_QUOTA_DIVISOR : activeQuotaBytes, neededFrom);
         } else if (isBehind) {
             inputs.applyQuota(quotaBytes, Timestamps.BEGINNING);
@@ -122,6 +124,8 @@ final class BacklogController {
         if (!isBehind) {
             return RedoRole.Phase.CURRENT;
         }
-        return endpoint.monotonicNanos() - lastRedoNanos < MIN_BLOCKED_NANOS || inputs.hasStableInputAfter(cursor) ? RedoRole.Phase.BEHIND : RedoRole.Phase.BLOCKED;
+        return endpoint.monotonicNanos() - lastRedoNanos < MIN_BLOCKED_NANOS || inputs.hasStableInputAfter(cursor)
+                ? RedoRole.Phase.BEHIND
+                : RedoRole.Phase.BLOCKED;
     }
 }

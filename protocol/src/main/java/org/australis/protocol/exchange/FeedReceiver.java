@@ -72,6 +72,7 @@ public final class FeedReceiver {
     private long checkpointTime = Timestamps.BEGINNING;
     private long lastHedgeNanos;
     private long lastHealthyNanos;
+    private long lastRedoNanos = Long.MIN_VALUE / 2;
     private long staggerNanos = RECONNECT_STAGGER_NANOS;
     private boolean usesRelays;
     private boolean mergesVersions;
@@ -189,6 +190,7 @@ public final class FeedReceiver {
     /** Notes that the consumer's stable lane advances, so that it needs no tentative history. */
     public void recordConsumerProgress() {
         fetcher.recordConsumerProgress();
+        lastRedoNanos = endpoint.monotonicNanos();
     }
 
     public boolean isFetchingStable() {
@@ -349,11 +351,19 @@ public final class FeedReceiver {
                 subscribeToFirst(healthyIndex + 1);
             }
         } else if (upstreams.size() < replicaNames.size()
-                && !upstreams.getLast().isConnecting()) {
+                && !upstreams.getLast().isConnecting()
+                && !isProbablyBusy(now, silenceTimeoutNanos)) {
             boolean isNextAlive = silenceTimeoutNanos > HEDGE_SILENCE_NANOS
                     && endpoint.messenger().isResponsive(replicaNames.get(upstreams.size()));
             subscribeToFirst(isNextAlive ? upstreams.size() + 1 : replicaNames.size());
         }
+    }
+
+    /** During a correction, a connected replica gets a second timeout: starting its scans elsewhere would delay that node too. */
+    private boolean isProbablyBusy(long now, long silenceTimeoutNanos) {
+        return now - lastRedoNanos < LONG_OUTAGE_NANOS
+                && now - lastHealthyNanos < silenceTimeoutNanos
+                && upstreams.getLast().isResponsive(Long.MAX_VALUE);
     }
 
     private boolean isHealthy(Upstream upstream, long silenceTimeoutNanos) {
