@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.client.json.EventJsonWriter;
+import org.australis.client.lifecycle.AlertChange;
+import org.australis.client.lifecycle.AlertRow;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Field;
@@ -34,10 +36,7 @@ final class CsvEventPrinter implements SubscribeCommand.EventPrinter {
     @Override
     public void printEvent(QueryEvent event) throws IOException {
         Schema schema = query.get().schema();
-        if (!headerWritten) {
-            headerWritten = true;
-            writeRecord(EVENT_COLUMNS, schema.fields().stream().map(Field::name).toList());
-        }
+        writeHeaderOnce(schema);
         switch (event) {
             case QueryEvent.Stable stable -> writeRows("stable", stable.from(), stable.to(), stable.rows());
             case QueryEvent.Tentative tentative ->
@@ -49,6 +48,31 @@ final class CsvEventPrinter implements SubscribeCommand.EventPrinter {
             case QueryEvent.Status _ -> {}
         }
         writer.flush();
+    }
+
+    /** Prints one record per change. Its type is in {@code _event}, and it has no span. */
+    void printChanges(List<AlertChange> changes) throws IOException {
+        Schema schema = query.get().schema();
+        writeHeaderOnce(schema);
+        for (AlertChange change : changes) {
+            AlertRow row = change.row();
+            writeRecord(
+                    formatEventFields(
+                            StatusPrinter.formatEnum(change.type()),
+                            Timestamps.BEGINNING,
+                            Timestamps.END,
+                            row.formatId(),
+                            Timestamps.format(row.getTime())),
+                    CsvWriter.formatRow(schema, row.batch(), row.index()));
+        }
+        writer.flush();
+    }
+
+    private void writeHeaderOnce(Schema schema) throws IOException {
+        if (!headerWritten) {
+            headerWritten = true;
+            writeRecord(EVENT_COLUMNS, schema.fields().stream().map(Field::name).toList());
+        }
     }
 
     private void writeRows(String type, long from, long to, Batch rows) throws IOException {

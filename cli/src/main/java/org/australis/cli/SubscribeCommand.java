@@ -3,19 +3,19 @@ package org.australis.cli;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.json.EventJsonWriter;
+import org.australis.client.lifecycle.AlertOptions;
+import org.australis.client.lifecycle.AlertSubscriber;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.feed.FeedState;
-import org.australis.protocol.feed.MissingInput;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -56,6 +56,9 @@ final class SubscribeCommand implements Callable<Integer> {
     @Option(names = "--format", paramLabel = "FORMAT", description = "jsonl (the default) or csv.")
     Format format = Format.JSONL;
 
+    @Mixin
+    ChangeOptions changeOptions = new ChangeOptions();
+
     private FeedState reportedState = FeedState.STABLE;
 
     enum Format {
@@ -73,42 +76,69 @@ final class SubscribeCommand implements Callable<Integer> {
         if (from >= until) {
             throw new ParameterException(spec.commandLine(), "--until must be after --from");
         }
+        if (changeOptions.isEnabled() && stableOnly) {
+            throw new ParameterException(
+                    spec.commandLine(), "--stable-only cannot be combined with --changes, --state or --exec");
+        }
+        if (changeOptions.maxAge != null && changeOptions.command == null) {
+            throw new ParameterException(spec.commandLine(), "--max-age requires --exec");
+        }
         PrintWriter output = spec.commandLine().getOut();
-        try (AustralisClient client = cluster.connect("client");
-                Subscriber subscriber = client.subscribe(query, from)) {
+        try (AustralisClient client = cluster.connect("client")) {
             // Closing the client on Ctrl-C deletes its temporary files.
             Runtime.getRuntime().addShutdownHook(new Thread(client::close));
-            EventPrinter printer = format == Format.CSV
-                    ? new CsvEventPrinter(output, subscriber::getQuery, stableOnly)
-                    : createJsonPrinter(output, subscriber);
-            while (subscriber.hasNext()) {
-                QueryEvent event = subscriber.next();
-                handleEvent(event, printer);
-                if (output.checkError()) {
-                    throw new AustralisException(
-                            AustralisException.Code.UNAVAILABLE, "cannot write to standard output");
-                }
-                if (event instanceof QueryEvent.Stable stable && stable.to() >= until) {
-                    break;
-                }
+            if (changeOptions.isEnabled()) {
+                printChanges(client, output);
+            } else {
+                printEvents(client, output);
             }
         }
         return 0;
     }
 
-    /** Returns the part of an event before {@code until}, or null if there is none. */
-    static @Nullable QueryEvent clipEvent(QueryEvent event, long until) {
-        return switch (event) {
-            case QueryEvent.Stable(long start, long end, Batch rows)
-            when start < until -> new QueryEvent.Stable(start, Math.min(end, until), rows.slice(start, until));
-            case QueryEvent.Tentative(long start, long end, Batch rows, List<MissingInput> missing)
-            when start < until ->
-                new QueryEvent.Tentative(start, Math.min(end, until), rows.slice(start, until), missing);
-            case QueryEvent.Undo(long start, long end)
-            when start < until -> new QueryEvent.Undo(start, Math.min(end, until));
-            case QueryEvent.Status _ -> event;
-            default -> null;
-        };
+    private void printEvents(AustralisClient client, PrintWriter output) throws IOException {
+        try (Subscriber subscriber = client.subscribe(query, from)) {
+            EventPrinter printer = format == Format.CSV
+                    ? new CsvEventPrinter(output, subscriber::getQuery, stableOnly)
+                    : createJsonPrinter(output, subscriber::getQuery);
+            while (subscriber.hasNext()) {
+                QueryEvent event = subscriber.next();
+                handleEvent(event, printer);
+                flushOutput(output);
+                if (event instanceof QueryEvent.Stable stable && stable.to() >= until) {
+                    break;
+                }
+            }
+        }
+    }
+
+    private void printChanges(AustralisClient client, PrintWriter output) throws IOException {
+        AlertOptions options = changeOptions.createAlertOptions(cluster.path, query, from, until);
+        TriggerRunner triggers = changeOptions.command == null
+                ? null
+                : new TriggerRunner(
+                        changeOptions.command,
+                        changeOptions.maxAge,
+                        spec.commandLine().getErr());
+        try (AlertSubscriber subscriber = new AlertSubscriber(client, query, options, this::reportState)) {
+            CsvEventPrinter csvPrinter = new CsvEventPrinter(output, subscriber::getQuery, false);
+            ChangeDispatcher.ChangePrinter printer = changes -> {
+                if (format == Format.CSV) {
+                    csvPrinter.printChanges(changes);
+                } else {
+                    changes.forEach(
+                            change -> output.write(EventJsonWriter.formatChange(subscriber.getQuery(), change) + "\n"));
+                }
+                flushOutput(output);
+            };
+            new ChangeDispatcher(subscriber, printer, triggers).dispatchAll();
+        }
+    }
+
+    private static void flushOutput(PrintWriter output) {
+        if (output.checkError()) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "cannot write to standard output");
+        }
     }
 
     private void handleEvent(QueryEvent event, EventPrinter printer) throws IOException {
@@ -116,7 +146,7 @@ final class SubscribeCommand implements Callable<Integer> {
             reportState(status);
             return;
         }
-        QueryEvent clipped = clipEvent(event, until);
+        QueryEvent clipped = event.clipAt(until);
         if (clipped != null && (!stableOnly || clipped instanceof QueryEvent.Stable)) {
             printer.printEvent(clipped);
         }
@@ -131,9 +161,10 @@ final class SubscribeCommand implements Callable<Integer> {
         }
     }
 
-    private static EventPrinter createJsonPrinter(PrintWriter output, Subscriber subscriber) throws IOException {
+    private static EventPrinter createJsonPrinter(PrintWriter output, Supplier<QueryDescription> description)
+            throws IOException {
         JsonGenerator generator = Json.MAPPER.createGenerator(output);
-        EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
+        EventJsonWriter writer = new EventJsonWriter(generator, description);
         return event -> {
             writer.writeEvent(event);
             generator.writeRaw('\n');

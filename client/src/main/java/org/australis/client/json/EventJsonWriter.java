@@ -2,15 +2,20 @@ package org.australis.client.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Supplier;
+import org.australis.client.lifecycle.AlertChange;
+import org.australis.client.lifecycle.AlertRow;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
+import org.australis.core.wire.Json;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 
 /** Writes the events of one subscription as JSON objects. */
@@ -53,6 +58,26 @@ public final class EventJsonWriter {
             }
         }
         generator.writeEndObject();
+    }
+
+    /** Returns a change as one JSON object, without a line terminator. */
+    public static String formatChange(QueryDescription query, AlertChange change) {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
+            AlertRow row = change.row();
+            generator.writeStartObject();
+            JsonFields.writeEnum(generator, "type", change.type());
+            generator.writeStringField("query", query.name());
+            generator.writeStringField("id", row.formatId());
+            JsonFields.writeTimestamp(generator, "time", row.getTime());
+            generator.writeBooleanField("stable", change.stable());
+            new EventJsonWriter(generator, () -> query).writeValues(query.schema(), row.batch(), row.index());
+            JsonFields.writeMissing(generator, change.missing());
+            generator.writeEndObject();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return text.toString();
     }
 
     private void writeSpan(String type, long from, long to) throws IOException {

@@ -36,7 +36,11 @@ public final class RecordFile {
      * @throws AustralisException CORRUPT if the magic differs or the header is damaged, or INVALID if the version does
      */
     public static RecordFile open(Storage storage, String path, FileFormat format) {
-        Storage.File file = storage.open(path);
+        return open(storage.open(path), path, format);
+    }
+
+    /** Like {@link #open(Storage, String, FileFormat)}, on an open {@code file}. {@code path} names it in errors. */
+    public static RecordFile open(Storage.File file, String path, FileFormat format) {
         byte[] magic = format.magic().getBytes(StandardCharsets.US_ASCII);
         if (file.size() < HEADER_BYTES) {
             WireWriter header = new WireWriter(HEADER_BYTES);

@@ -1,0 +1,70 @@
+package org.australis.cli;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.UUID;
+import org.australis.client.lifecycle.AlertOptions;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code subscribe} for the alert lifecycle, as a mixin. */
+final class ChangeOptions {
+    @Option(names = "--changes", description = "Print each alert's lifecycle: new, updated, confirmed and withdrawn.")
+    boolean changes;
+
+    @Option(
+            names = "--state",
+            paramLabel = "FILE",
+            description = "Keep the lifecycle in FILE, and resume from it. Implies --changes.")
+    @Nullable
+    Path stateFile;
+
+    @Option(
+            names = "--exec",
+            paramLabel = "COMMAND",
+            description =
+                    "Run a shell command for each new alert, at most once per id, with the alert's JSON on"
+                            + " standard input. Implies --changes. The default --state is then a file in the cluster directory.")
+    @Nullable
+    String command;
+
+    @Option(
+            names = "--max-age",
+            paramLabel = "DURATION",
+            converter = Converters.DurationConverter.class,
+            description =
+                    "Skip --exec for an alert whose result time is more than DURATION before this machine's clock.")
+    @Nullable
+    Duration maxAge;
+
+    @Option(
+            names = "--withdraw-after",
+            paramLabel = "DURATION",
+            converter = Converters.DurationConverter.class,
+            description = "Withdraw an alert once the stable record is DURATION past its result time without its id."
+                    + " Default: 30s. Implies --changes.")
+    @Nullable
+    Duration withdrawalDelay;
+
+    boolean isEnabled() {
+        return changes || stateFile != null || command != null || withdrawalDelay != null;
+    }
+
+    AlertOptions createAlertOptions(Path clusterDirectory, String query, long from, long until) {
+        Path file = stateFile;
+        if (file == null && command != null) {
+            // Without a state file, a restart would run the command again for the whole record.
+            String identity = query.toLowerCase(Locale.ROOT) + "\n" + command;
+            file = clusterDirectory
+                    .resolve("alerts")
+                    .resolve(UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)) + ".state");
+        }
+        return new AlertOptions(
+                from,
+                until,
+                withdrawalDelay == null ? AlertOptions.DEFAULT.withdrawalDelayNanos() : withdrawalDelay.toNanos(),
+                file);
+    }
+}

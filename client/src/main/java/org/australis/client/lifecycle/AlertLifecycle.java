@@ -1,0 +1,175 @@
+package org.australis.client.lifecycle;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine that turns events into {@link AlertChange}s. It does no I/O and is not thread-safe.
+ *
+ * <p>An undo changes nothing: the rows of a span stay until an event replaces them, and only stable output withdraws an
+ * alert. So the changes do not depend on how a replacement is divided into events, and a reconnection at
+ * {@link #getStableFrontier} needs no call. The Python client implements the same rules, and both are tested against
+ * {@code lifecycle-cases.json}. See journal/alert-lifecycle.md.
+ */
+public final class AlertLifecycle {
+    static final int MAX_CLOSED_ID_COUNT = 1_000_000;
+    static final int MAX_TENTATIVE_ROW_COUNT = 1_000_000;
+
+    private final List<Integer> keyColumns;
+    private final TentativeRows tentativeRows = new TentativeRows();
+
+    /** The last row of each alert that is neither confirmed nor withdrawn, by id. */
+    private final Map<Long, AlertRow> openAlerts = new HashMap<>();
+
+    /** The values of {@link #openAlerts} whose id has no tentative row any more. */
+    private final NavigableSet<AlertRow> withdrawalCandidates =
+            new TreeSet<>(Comparator.comparingLong(AlertRow::getTime).thenComparingLong(AlertRow::id));
+
+    /** True for a confirmed id and false for a withdrawn one, least recently closed first. */
+    private final Long2ObjectLinkedOpenHashMap<Boolean> closedIds = new Long2ObjectLinkedOpenHashMap<>();
+
+    private long stableFrontier;
+
+    /** Creates the state of a subscription that begins at {@code from}. */
+    public AlertLifecycle(List<Integer> keyColumns, long from) {
+        this.keyColumns = keyColumns;
+        stableFrontier = from;
+    }
+
+    /** Reads what {@link #writeState} wrote. */
+    public static AlertLifecycle readState(WireReader reader) {
+        AlertLifecycle lifecycle = new AlertLifecycle(reader.readList(WireReader::readInt), reader.readLong());
+        for (int count = reader.readCount(MAX_CLOSED_ID_COUNT); count > 0; count--) {
+            lifecycle.closedIds.putAndMoveToLast(reader.readLong(), reader.readBoolean());
+        }
+        AlertRow.listRows(BatchCodec.read(reader), lifecycle.keyColumns).forEach(lifecycle.tentativeRows::addRow);
+        for (AlertRow row : AlertRow.listRows(BatchCodec.read(reader), lifecycle.keyColumns)) {
+            lifecycle.openAlerts.put(row.id(), row);
+            lifecycle.scheduleWithdrawalIfAbsent(row.id());
+        }
+        return lifecycle;
+    }
+
+    /** Writes the whole state. The caller's format versions it. */
+    public void writeState(WireWriter writer) {
+        writer.writeList(keyColumns, WireWriter::writeInt);
+        writer.writeLong(stableFrontier);
+        writer.writeList(closedIds.long2ObjectEntrySet(), (target, entry) -> {
+            target.writeLong(entry.getLongKey());
+            target.writeBoolean(entry.getValue());
+        });
+        BatchCodec.write(writer, AlertRow.buildBatch(tentativeRows.listRows()));
+        BatchCodec.write(writer, AlertRow.buildBatch(List.copyOf(openAlerts.values())));
+    }
+
+    /** Returns the result time from which a subscription resumes. */
+    public long getStableFrontier() {
+        return stableFrontier;
+    }
+
+    /**
+     * Applies the next event and returns the changes that it causes.
+     *
+     * @param withdrawalDelayNanos see {@link AlertOptions}
+     */
+    public List<AlertChange> applyEvent(QueryEvent event, long withdrawalDelayNanos) {
+        return switch (event) {
+            case QueryEvent.Stable stable -> applyStable(stable, withdrawalDelayNanos);
+            case QueryEvent.Tentative tentative -> applyTentative(tentative);
+            case QueryEvent.Undo _, QueryEvent.Status _ -> List.of();
+        };
+    }
+
+    private List<AlertChange> applyStable(QueryEvent.Stable event, long withdrawalDelayNanos) {
+        List<AlertChange> changes = new ArrayList<>();
+        for (AlertRow row : AlertRow.listRows(event.rows(), keyColumns)) {
+            if (!openAlerts.containsKey(row.id()) && !closedIds.containsKey(row.id())) {
+                changes.add(new AlertChange(AlertChange.Type.NEW, row, true, List.of()));
+            }
+            changes.add(closeAlert(AlertChange.Type.CONFIRMED, row));
+        }
+        stableFrontier = event.to();
+        for (long id : tentativeRows.removeSpan(Timestamps.BEGINNING, stableFrontier)) {
+            scheduleWithdrawalIfAbsent(id);
+        }
+        while (!withdrawalCandidates.isEmpty()
+                && (stableFrontier == Timestamps.END
+                        || Timestamps.add(withdrawalCandidates.first().getTime(), withdrawalDelayNanos)
+                                < stableFrontier)) {
+            changes.add(closeAlert(AlertChange.Type.WITHDRAWN, withdrawalCandidates.first()));
+        }
+        return changes;
+    }
+
+    private List<AlertChange> applyTentative(QueryEvent.Tentative event) {
+        if (tentativeRows.getRowCount()
+                        + withdrawalCandidates.size()
+                        + event.rows().rowCount()
+                > MAX_TENTATIVE_ROW_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "over " + MAX_TENTATIVE_ROW_COUNT
+                            + " tentative rows await correction; subscribe to events instead of changes");
+        }
+        LongSet affectedIds = tentativeRows.removeSpan(event.from(), event.to());
+        for (AlertRow row : AlertRow.listRows(event.rows(), keyColumns)) {
+            tentativeRows.addRow(row);
+            affectedIds.add(row.id());
+        }
+        List<AlertChange> changes = new ArrayList<>();
+        for (long id : affectedIds) {
+            AlertRow row = tentativeRows.findLatestRow(id);
+            boolean isConfirmed = closedIds.containsKey(id) && closedIds.get(id);
+            if (row == null) {
+                scheduleWithdrawalIfAbsent(id);
+            } else if (!isConfirmed) {
+                AlertRow previous = removeOpenAlert(id);
+                openAlerts.put(id, row);
+                if (previous == null || !previous.hasSameValues(row)) {
+                    boolean isNew = previous == null && !closedIds.containsKey(id);
+                    changes.add(new AlertChange(
+                            isNew ? AlertChange.Type.NEW : AlertChange.Type.UPDATED, row, false, event.missing()));
+                }
+            }
+        }
+        return changes;
+    }
+
+    private void scheduleWithdrawalIfAbsent(long id) {
+        AlertRow row = openAlerts.get(id);
+        if (row != null && tentativeRows.findLatestRow(id) == null) {
+            withdrawalCandidates.add(row);
+        }
+    }
+
+    private AlertChange closeAlert(AlertChange.Type type, AlertRow row) {
+        removeOpenAlert(row.id());
+        closedIds.putAndMoveToLast(row.id(), type == AlertChange.Type.CONFIRMED);
+        if (closedIds.size() > MAX_CLOSED_ID_COUNT) {
+            closedIds.removeFirst();
+        }
+        return new AlertChange(type, row, true, List.of());
+    }
+
+    private @Nullable AlertRow removeOpenAlert(long id) {
+        AlertRow row = openAlerts.remove(id);
+        if (row != null) {
+            withdrawalCandidates.remove(row);
+        }
+        return row;
+    }
+}

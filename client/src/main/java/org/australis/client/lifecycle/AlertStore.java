@@ -1,0 +1,177 @@
+package org.australis.client.lifecycle;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.wire.Json;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link AlertLifecycle} and its unacknowledged changes, optionally backed by a {@link StateFile}. Each event is
+ * logged before its changes are visible, so replaying the log regenerates the changes that were not acknowledged.
+ */
+final class AlertStore implements AutoCloseable {
+    /** The ordinals are part of the file format. */
+    private enum RecordType {
+        SNAPSHOT,
+        STABLE,
+        TENTATIVE,
+        ACKNOWLEDGEMENT
+    }
+
+    private final ArrayDeque<AlertChange> pendingChanges = new ArrayDeque<>();
+    private final AlertOptions options;
+    private final @Nullable StateFile file;
+    private @Nullable QueryDescription query;
+    private @Nullable AlertLifecycle lifecycle;
+
+    AlertStore(AlertOptions options) throws IOException {
+        this.options = options;
+        file = options.stateFile() == null ? null : new StateFile(options.stateFile());
+        if (file != null) {
+            try {
+                file.recoverRecords(this::replayRecord);
+            } catch (IOException | RuntimeException exception) {
+                file.close();
+                throw exception;
+            }
+        }
+    }
+
+    @Nullable
+    QueryDescription findQuery() {
+        return query;
+    }
+
+    long getStableFrontier() {
+        return lifecycle == null ? options.from() : lifecycle.getStableFrontier();
+    }
+
+    /** Must precede {@link #applyEvent}. Throws CONFLICT if the stored state belongs to another query. */
+    void bindQuery(QueryDescription description) {
+        if (query == null) {
+            query = description;
+            lifecycle = new AlertLifecycle(description.keyColumns(), options.from());
+            writeSnapshot();
+        } else if (!getIdentity(query).equals(getIdentity(description))) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "the state file " + options.stateFile() + " belongs to another query ('" + query.name() + "', id "
+                            + query.id() + "); use a new file for '" + description.name() + "', id "
+                            + description.id());
+        }
+    }
+
+    /** Applies and logs an event. All earlier changes must be acknowledged, since a snapshot does not hold them. */
+    void applyEvent(QueryEvent event, long withdrawalDelayNanos) {
+        if (file != null && file.isCompactionDue()) {
+            writeSnapshot();
+        }
+        List<AlertChange> changes = getLifecycle().applyEvent(event, withdrawalDelayNanos);
+        if (file != null && event instanceof QueryEvent.Stable stable) {
+            WireWriter writer = encodeSpan(RecordType.STABLE, stable.from(), stable.to(), stable.rows());
+            writer.writeLong(withdrawalDelayNanos);
+            file.appendRecord(writer);
+        } else if (file != null && event instanceof QueryEvent.Tentative tentative) {
+            WireWriter writer = encodeSpan(RecordType.TENTATIVE, tentative.from(), tentative.to(), tentative.rows());
+            writer.writeBytes(Json.encode(changes.isEmpty() ? List.of() : tentative.missing()));
+            file.appendRecord(writer);
+        }
+        pendingChanges.addAll(changes);
+    }
+
+    List<AlertChange> listPendingChanges() {
+        return List.copyOf(pendingChanges);
+    }
+
+    void acknowledgeChanges(int count) {
+        Objects.checkFromToIndex(0, count, pendingChanges.size());
+        if (file != null && count > 0) {
+            WireWriter writer = createRecord(RecordType.ACKNOWLEDGEMENT);
+            writer.writeInt(count);
+            file.appendRecord(writer);
+        }
+        removePendingChanges(count);
+    }
+
+    void syncState() {
+        if (file != null && query != null) {
+            file.syncRecords();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (file) {
+            syncState();
+        }
+    }
+
+    private void writeSnapshot() {
+        if (file != null) {
+            WireWriter writer = createRecord(RecordType.SNAPSHOT);
+            writer.writeBytes(Json.encode(Objects.requireNonNull(query)));
+            getLifecycle().writeState(writer);
+            file.writeSnapshot(writer);
+        }
+    }
+
+    private void replayRecord(WireReader reader) {
+        switch (reader.readEnum(RecordType.values())) {
+            case SNAPSHOT -> {
+                query = Json.decode(reader.readBytes(), QueryDescription.class);
+                lifecycle = AlertLifecycle.readState(reader);
+            }
+            case STABLE -> {
+                QueryEvent event = new QueryEvent.Stable(reader.readLong(), reader.readLong(), BatchCodec.read(reader));
+                pendingChanges.addAll(getLifecycle().applyEvent(event, reader.readLong()));
+            }
+            case TENTATIVE -> {
+                QueryEvent event = new QueryEvent.Tentative(
+                        reader.readLong(),
+                        reader.readLong(),
+                        BatchCodec.read(reader),
+                        List.of(Json.decode(reader.readBytes(), MissingInput[].class)));
+                pendingChanges.addAll(getLifecycle().applyEvent(event, 0));
+            }
+            case ACKNOWLEDGEMENT -> removePendingChanges(reader.readInt());
+        }
+    }
+
+    private void removePendingChanges(int count) {
+        for (int index = 0; index < count; index++) {
+            pendingChanges.removeFirst();
+        }
+    }
+
+    private AlertLifecycle getLifecycle() {
+        return Objects.requireNonNull(lifecycle, "bindQuery has not been called");
+    }
+
+    private static List<Object> getIdentity(QueryDescription description) {
+        return List.of(description.id(), description.name(), description.schema(), description.keyColumns());
+    }
+
+    private static WireWriter encodeSpan(RecordType type, long from, long to, Batch rows) {
+        WireWriter writer = createRecord(type);
+        writer.writeLong(from);
+        writer.writeLong(to);
+        BatchCodec.write(writer, rows);
+        return writer;
+    }
+
+    private static WireWriter createRecord(RecordType type) {
+        WireWriter writer = new WireWriter();
+        writer.writeEnum(type);
+        return writer;
+    }
+}

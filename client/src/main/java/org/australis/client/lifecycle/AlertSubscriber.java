@@ -1,0 +1,87 @@
+package org.australis.client.lifecycle;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.client.AustralisClient;
+import org.australis.client.Subscriber;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+
+/**
+ * A blocking reader of a query's alert changes, for one thread. A change is returned until it is acknowledged, also to
+ * the next subscriber that opens the same state file. Closing the client ends the subscription from another thread.
+ */
+public final class AlertSubscriber implements AutoCloseable {
+    private final AlertOptions options;
+    private final Consumer<QueryEvent.Status> statusListener;
+    private final AlertStore store;
+    private final Subscriber subscriber;
+
+    /** Opens the state file and subscribes. {@code statusListener} runs inside {@link #readChanges}. */
+    public AlertSubscriber(
+            AustralisClient client, String query, AlertOptions options, Consumer<QueryEvent.Status> statusListener)
+            throws IOException {
+        this.options = options;
+        this.statusListener = statusListener;
+        store = new AlertStore(options);
+        try {
+            QueryDescription storedQuery = store.findQuery();
+            if (storedQuery != null && (isComplete() || !storedQuery.name().equals(query))) {
+                // No event would reveal a state file of another query before its content takes effect.
+                store.bindQuery(client.describeQuery(query));
+            }
+            subscriber = client.subscribe(query, store.getStableFrontier());
+        } catch (RuntimeException exception) {
+            store.close();
+            throw exception;
+        }
+    }
+
+    /** Returns the query's description. It does not wait once a change has been returned. */
+    public QueryDescription getQuery() {
+        return Objects.requireNonNullElseGet(store.findQuery(), subscriber::getQuery);
+    }
+
+    /** Returns the unacknowledged changes in order, and waits if there are none. An empty list ends the subscription. */
+    public List<AlertChange> readChanges() {
+        List<AlertChange> changes = store.listPendingChanges();
+        while (changes.isEmpty() && !isComplete() && subscriber.hasNext()) {
+            QueryEvent event = subscriber.next().clipAt(options.until());
+            if (event instanceof QueryEvent.Status status) {
+                statusListener.accept(status);
+            } else if (event != null) {
+                boolean isLast = event instanceof QueryEvent.Stable stable && stable.to() == options.until();
+                store.bindQuery(subscriber.getQuery());
+                store.applyEvent(event, isLast ? 0 : options.withdrawalDelayNanos());
+                changes = store.listPendingChanges();
+            }
+        }
+        return changes;
+    }
+
+    /**
+     * Acknowledges the first {@code count} unacknowledged changes; this survives a crash of the process. Call it after
+     * an action for at-least-once delivery. For at-most-once delivery, call it and {@link #syncState} before the action.
+     */
+    public void acknowledgeChanges(int count) {
+        store.acknowledgeChanges(count);
+    }
+
+    /** Waits until the changes returned so far and their acknowledgements would survive a power loss. */
+    public void syncState() {
+        store.syncState();
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (store) {
+            subscriber.close();
+        }
+    }
+
+    private boolean isComplete() {
+        return store.getStableFrontier() >= options.until();
+    }
+}

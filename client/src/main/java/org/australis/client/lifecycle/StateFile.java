@@ -1,0 +1,125 @@
+package org.australis.client.lifecycle;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.core.AustralisException;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.runtime.Directories;
+import org.jspecify.annotations.Nullable;
+
+/** A locked {@link RecordFile} whose first record is a snapshot, and whose other records are a log of later updates. */
+final class StateFile implements AutoCloseable {
+    private static final FileFormat FORMAT = new FileFormat("AALT", 1);
+    private static final long MIN_COMPACTION_BYTES = 256 << 10;
+
+    private final Path path;
+    private final FileChannel lockChannel;
+    private @Nullable RecordFile file;
+    private long snapshotBytes;
+
+    /** Locks {@code path}. Throws CONFLICT if another subscriber uses it. */
+    StateFile(Path path) throws IOException {
+        this.path = Files.exists(path) ? path.toRealPath() : path.toAbsolutePath();
+        if (Files.exists(path) && !Files.isRegularFile(path)) {
+            throw AustralisException.invalid("the state file " + path + " is not a regular file");
+        }
+        Directories.createPrivate(getDirectory());
+        lockChannel =
+                FileChannel.open(Path.of(this.path + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (!tryLock()) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT, "the state file " + path + " is in use by another subscriber");
+        }
+    }
+
+    /** Visits the snapshot and then the log, up to a torn tail. A missing or empty file has no records. */
+    void recoverRecords(Consumer<WireReader> visitor) throws IOException {
+        if (!Files.exists(path) || Files.size(path) == 0) {
+            return;
+        }
+        if (Files.size(path) < RecordFile.HEADER_BYTES) {
+            throw AustralisException.corrupt(path + " is not a state file");
+        }
+        file = RecordFile.open(new BlockingFile(path), path.toString(), FORMAT);
+        // A snapshot is never torn. Unlike recover, read refuses a damaged one, whose loss would repeat every alert.
+        snapshotBytes = file.read(RecordFile.HEADER_BYTES).length;
+        file.recover((_, payload) -> visitor.accept(new WireReader(payload)));
+    }
+
+    /** Returns whether the log has outgrown the snapshot, which keeps the amortized cost of a record constant. */
+    boolean isCompactionDue() {
+        return getFile().size() - snapshotBytes > Math.max(snapshotBytes, MIN_COMPACTION_BYTES);
+    }
+
+    /** Replaces the whole file, atomically and durably. */
+    void writeSnapshot(WireWriter snapshot) {
+        Path temporaryPath = Path.of(path + ".tmp");
+        try {
+            closeFile();
+            Files.deleteIfExists(temporaryPath);
+            file = RecordFile.open(new BlockingFile(temporaryPath), path.toString(), FORMAT);
+            appendRecord(snapshot);
+            syncRecords();
+            Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel directory = FileChannel.open(getDirectory())) {
+                directory.force(true);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write the state file " + path, exception);
+        }
+        snapshotBytes = snapshot.size();
+    }
+
+    void appendRecord(WireWriter payload) {
+        getFile().append(payload.array(), payload.size());
+    }
+
+    void syncRecords() {
+        getFile().sync(() -> {});
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (lockChannel) {
+            closeFile();
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            if (lockChannel.tryLock() != null) {
+                return true;
+            }
+        } catch (OverlappingFileLockException _) {
+            // This process holds the POSIX lock, and closing any descriptor of the file would release it.
+            return false;
+        }
+        lockChannel.close();
+        return false;
+    }
+
+    private void closeFile() {
+        if (file != null) {
+            file.close();
+        }
+    }
+
+    private RecordFile getFile() {
+        return Objects.requireNonNull(file, "the state file has no snapshot");
+    }
+
+    private Path getDirectory() {
+        return Objects.requireNonNull(path.getParent());
+    }
+}

@@ -1,0 +1,207 @@
+package org.australis.client.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.Json;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.feed.MissingInput;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class AlertStoreTest {
+    private static final Schema SCHEMA = Schema.of(new Field("name", DataType.VARCHAR), new Field("snr", DataType.INT));
+    private static final long DELAY_NANOS = 30 * Timestamps.SECOND;
+
+    @TempDir
+    Path directory;
+
+    record CaseFile(String description, Map<String, List<List<String>>> cases) {}
+
+    static Stream<Arguments> listCases() throws IOException {
+        try (InputStream input = AlertStoreTest.class.getResourceAsStream("/lifecycle-cases.json")) {
+            return Json.decode(input.readAllBytes(), CaseFile.class).cases().entrySet().stream()
+                    .map(entry -> Arguments.of(entry.getKey(), entry.getValue()));
+        }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("listCases")
+    void sharedCasesHoldWithAndWithoutRestarts(String name, List<List<String>> steps) throws IOException {
+        AlertLifecycle continuous = new AlertLifecycle(List.of(0), 0);
+        AlertLifecycle restored = new AlertLifecycle(List.of(0), 0);
+        for (List<String> step : steps) {
+            QueryEvent event = parseEvent(step.getFirst());
+            List<String> expected = step.subList(1, step.size());
+            assertThat(formatChanges(continuous.applyEvent(event, DELAY_NANOS)))
+                    .as(name)
+                    .isEqualTo(expected);
+
+            WireWriter snapshot = new WireWriter();
+            restored.writeState(snapshot);
+            restored = AlertLifecycle.readState(new WireReader(snapshot.toByteArray()));
+            assertThat(formatChanges(restored.applyEvent(event, DELAY_NANOS))).isEqualTo(expected);
+
+            try (AlertStore store = openStore(1)) {
+                store.applyEvent(event, DELAY_NANOS);
+            }
+            for (int index = 0; index <= expected.size(); index++) {
+                try (AlertStore store = openStore(1)) {
+                    assertThat(formatChanges(store.listPendingChanges()))
+                            .isEqualTo(expected.subList(index, expected.size()));
+                    store.acknowledgeChanges(index < expected.size() ? 1 : 0);
+                }
+            }
+        }
+    }
+
+    @Test
+    void fileSizeIsBoundedAndRecentIdsSurviveCompaction() throws IOException {
+        int eventCount = 3 * AlertLifecycle.MAX_CLOSED_ID_COUNT / 10_000;
+        try (AlertStore store = openStore(1)) {
+            for (int time = 0; time < eventCount; time++) {
+                store.applyEvent(new QueryEvent.Stable(time, time + 1, createRows(time, time * 10_000, 10_000)), 0);
+                store.acknowledgeChanges(20_000);
+                assertThat(Files.size(getStateFile())).isLessThan(19_000_000);
+            }
+        }
+        try (AlertStore store = openStore(1)) {
+            int oldestRetainedKey = 2 * AlertLifecycle.MAX_CLOSED_ID_COUNT;
+            store.applyEvent(
+                    new QueryEvent.Stable(eventCount, Timestamps.END, createRows(eventCount, oldestRetainedKey, 1)), 0);
+            assertThat(formatChanges(store.listPendingChanges())).containsExactly("confirmed 2000000@0=0");
+        }
+    }
+
+    @Test
+    void refusesTooManyTentativeRows() {
+        QueryEvent event =
+                new QueryEvent.Tentative(0, 1, createRows(0, 0, AlertLifecycle.MAX_TENTATIVE_ROW_COUNT + 1), List.of());
+        assertThatThrownBy(() -> new AlertLifecycle(List.of(0), 0).applyEvent(event, 0))
+                .hasMessageContaining("over 1000000 tentative rows");
+    }
+
+    @Test
+    void dropsATornTailButRefusesADamagedSnapshot() throws IOException {
+        try (AlertStore store = openStore(1)) {
+            store.applyEvent(parseEvent("tentative 0 10 a@1=5"), 0);
+            store.acknowledgeChanges(1);
+        }
+        byte[] bytes = Files.readAllBytes(getStateFile());
+        Files.write(getStateFile(), Arrays.copyOf(bytes, bytes.length - 1));
+        try (AlertStore store = openStore(1)) {
+            assertThat(store.listPendingChanges()
+                            .getFirst()
+                            .missing()
+                            .getFirst()
+                            .region())
+                    .isEqualTo("r05");
+        }
+        bytes[20] ^= 1;
+        Files.write(getStateFile(), bytes);
+        assertThatThrownBy(() -> openStore(1)).hasMessageContaining("corrupt record");
+        assertThat(getStateFile()).hasBinaryContent(bytes);
+    }
+
+    @Test
+    void refusesALockedFileAnotherQueryAndAForeignFile() throws IOException {
+        try (AlertStore _ = openStore(1)) {
+            assertThatThrownBy(() -> openStore(1)).hasMessageContaining("in use by another subscriber");
+        }
+        try (AlertStore store = openStore(1)) {
+            assertThatThrownBy(() -> store.bindQuery(describeQuery(2)))
+                    .hasMessageContaining("belongs to another query");
+        }
+        Files.writeString(getStateFile(), "notes");
+        assertThatThrownBy(() -> openStore(1)).hasMessageContaining("is not a state file");
+        assertThat(getStateFile()).hasContent("notes");
+    }
+
+    private Path getStateFile() {
+        return directory.resolve("state");
+    }
+
+    private AlertStore openStore(long queryId) throws IOException {
+        AlertStore store = new AlertStore(AlertOptions.DEFAULT.withStateFile(getStateFile()));
+        store.bindQuery(describeQuery(queryId));
+        return store;
+    }
+
+    private static QueryDescription describeQuery(long queryId) {
+        return new QueryDescription(queryId, "q", SCHEMA, List.of(0), 0, 1, false, 0, List.of());
+    }
+
+    private static Batch createRows(long time, int firstKey, int rowCount) {
+        BatchBuilder builder = new BatchBuilder(SCHEMA, rowCount);
+        for (int index = 0; index < rowCount; index++) {
+            appendRow(builder, Integer.toString(firstKey + index), time, 0);
+        }
+        return builder.build();
+    }
+
+    private static void appendRow(BatchBuilder builder, String key, long time, int value) {
+        builder.getColumn(0).appendString(key);
+        builder.getColumn(1).appendInt(value);
+        builder.endRow(time);
+    }
+
+    private static QueryEvent parseEvent(String text) {
+        String[] fields = text.split("[ @=]", -1);
+        BatchBuilder builder = new BatchBuilder(SCHEMA, 1);
+        for (int index = 3; index < fields.length; index += 3) {
+            appendRow(builder, fields[index], parseTime(fields[index + 1]), Integer.parseInt(fields[index + 2]));
+        }
+        long from = parseTime(fields[1]);
+        long to = parseTime(fields[2]);
+        return switch (fields[0]) {
+            case "stable" -> new QueryEvent.Stable(from, to, builder.build());
+            case "undo" -> new QueryEvent.Undo(from, to);
+            default ->
+                new QueryEvent.Tentative(
+                        from,
+                        to,
+                        builder.build(),
+                        List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r05", List.of("20"), "", 0)));
+        };
+    }
+
+    private static long parseTime(String text) {
+        return text.equals("end") ? Timestamps.END : Long.parseLong(text) * Timestamps.SECOND;
+    }
+
+    private static List<String> formatChanges(List<AlertChange> changes) {
+        return changes.stream()
+                .map(change -> {
+                    AlertRow row = change.row();
+                    return "%s %s@%d=%d"
+                            .formatted(
+                                    change.type().name().toLowerCase(Locale.ROOT),
+                                    ((Column.Bytes) row.batch().getColumn(0)).getString(row.index()),
+                                    row.getTime() / Timestamps.SECOND,
+                                    row.batch().getInts(1)[row.index()]);
+                })
+                .toList();
+    }
+}
