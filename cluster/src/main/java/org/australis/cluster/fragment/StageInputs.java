@@ -1,7 +1,6 @@
 package org.australis.cluster.fragment;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -289,21 +288,10 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
             addChannel(
                     port,
                     new FeedId.Stage(id.queryId(), stage, partition, id.partition()),
-                    HEDGES_STAGES ? FeedReceiver.Mode.FIRST_HEALTHY : FeedReceiver.Mode.ALL_REPLICAS,
+                    FeedReceiver.Mode.ALL_REPLICAS,
                     () -> query.describeFragment(MissingInput.Cause.ABSENT, stage, partition),
-                    () -> listProducerReplicas(stage, partition));
+                    () -> query.getReplicas(stage, partition));
         }
-    }
-
-    /** Halves the traffic between stages. Only for the comparison in journal/scans-on-demand.md. */
-    private static final boolean HEDGES_STAGES = Boolean.getBoolean("australis.hedgeStages");
-
-    private List<String> listProducerReplicas(int stage, int partition) {
-        List<String> replicas = new ArrayList<>(query.getReplicas(stage, partition));
-        Collections.rotate(
-                replicas,
-                HEDGES_STAGES ? -query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name()) : 0);
-        return replicas;
     }
 
     private void addScanChannels(int port, int scan) {

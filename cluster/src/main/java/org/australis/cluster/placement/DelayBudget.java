@@ -9,9 +9,6 @@ import org.australis.engine.plan.QueryPlan;
  * reach the farthest subscriber over the slowest choice of replicas. Its deadline is the bound minus slack and reserve.
  */
 final class DelayBudget {
-    /** Gives the scan and each stage an equal share. Only for the comparison in journal/delay-budget.md. */
-    private static final boolean SPLITS_EVENLY = Boolean.getBoolean("australis.evenBudget");
-
     private static final long BASE_SLACK_NANOS = 300 * Timestamps.MILLISECOND;
     private static final long SLACK_PERCENT = 30;
     /** At a deadline a stage processes all the input that it has held, which takes longer the longer it has waited. */
@@ -64,17 +61,11 @@ final class DelayBudget {
     }
 
     long getStageDeadlineNanos(int stage, long maxDelayNanos) {
-        if (SPLITS_EVENLY) {
-            return getEvenShareNanos(maxDelayNanos) * (stage + 2);
-        }
         return subtractSlack(maxDelayNanos) - stageReserveNanos[stage];
     }
 
     /** A consumer holds tentative input until its own deadline, so a scan gains nothing by using all of its budget. */
     long getScanDeadlineNanos(int scan, long maxDelayNanos) {
-        if (SPLITS_EVENLY) {
-            return getEvenShareNanos(maxDelayNanos);
-        }
         long budgetNanos = subtractSlack(maxDelayNanos) - scanReserveNanos[scan];
         return Math.min(budgetNanos, Math.max(budgetNanos / 2, AMPLE_SCAN_DEADLINE_NANOS));
     }
@@ -85,11 +76,6 @@ final class DelayBudget {
                 Math.ceilDiv(requiredNanos * 100, 100 - MIN_SLACK_PERCENT),
                 Math.min(requiredNanos + BASE_SLACK_NANOS, Math.ceilDiv(requiredNanos * 100, 100 - SLACK_PERCENT)));
         return Math.ceilDiv(boundNanos, ROUNDING_NANOS) * ROUNDING_NANOS;
-    }
-
-    private long getEvenShareNanos(long maxDelayNanos) {
-        return (subtractSlack(maxDelayNanos) - stageReserveNanos[stageReserveNanos.length - 1])
-                / (stageReserveNanos.length + 1);
     }
 
     /** The slack covers a failover and a relay. A long chain gives some up, so that its scans keep an ample deadline. */
