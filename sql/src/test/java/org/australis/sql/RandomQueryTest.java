@@ -1,5 +1,6 @@
 package org.australis.sql;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -28,8 +29,9 @@ class RandomQueryTest {
     private static final int THREAD_COUNT = Integer.getInteger("australis.sql.threadCount", 2);
 
     private final AtomicInteger nonEmptyCount = new AtomicInteger();
-    private final AtomicInteger unsatisfiableCount = new AtomicInteger();
-    private final AtomicLong totalRowCount = new AtomicLong();
+    private final AtomicInteger refusedCount = new AtomicInteger();
+    private final AtomicInteger optimizerErrorCount = new AtomicInteger();
+private final AtomicLong totalRowCount = new AtomicLong();
     private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
 
     @Test
@@ -48,25 +50,43 @@ class RandomQueryTest {
         }
         int queryCount = DATA_SET_COUNT * QUERIES_PER_DATA_SET;
         System.out.printf(
-                "%d queries: %d failed, %s unsatisfiable, %s with rows, %s rows compared%n",
-                queryCount, failures.size(), unsatisfiableCount, nonEmptyCount, totalRowCount);
+                "%d queries: %d failed, %s refused, %s DuckDB optimizer errors, %s with rows, %s rows%n",
+                queryCount, failures.size(), refusedCount, optimizerErrorCount, nonEmptyCount, totalRowCount);
         assertThat(failures).isEmpty();
+assertThat(refusedCount.get()).isLessThanOrEqualTo(1 + queryCount / 100);
         assertThat(nonEmptyCount.get()).isGreaterThan(queryCount * 3 / 4);
     }
 
-    private void verifyDataSet(QueryGrammar grammar, int dataSet) throws SQLException {
+    private int verifyQuery(QueryVerifier verifier, QueryGrammar.Query query) throws SQLException {
+ List<String> expected = verifier.getOracle().evaluateQuery(query.oracleSelect());
+ try {
+ return verifier.verifyRows(query.select(), expected);
+ } catch (AssertionError failure) {
+ List<String> unoptimized = verifier.getOracle().evaluateWithoutOptimizer(query.oracleSelect());
+ if (unoptimized.equals(expected)) {
+ throw failure;
+ }
+ optimizerErrorCount.incrementAndGet();
+ return verifier.verifyRows(query.select(), unoptimized);
+ }
+ }
+
+ /** Two window grids can leave no instant between a join's bounds, and nested grouping sets can exceed the size limit. */
+ private static boolean isExpectedRefusal(Throwable failure) {
+ return failure instanceof AustralisException && Stream.of("no pair of rows can satisfy", "more than 300 SELECTs").anyMatch(failure.getMessage()::contains);
+ }
+
+ private void verifyDataSet(QueryGrammar grammar, int dataSet) throws SQLException {
         try (QueryVerifier verifier = new QueryVerifier(dataSet, TestTables.Shape.selectShape(dataSet))) {
             for (int index = 0; index < QUERIES_PER_DATA_SET; index++) {
                 QueryGrammar.Query query = grammar.generateQuery((long) dataSet * QUERIES_PER_DATA_SET + index);
                 try {
-                    int rowCount = verifier.verifyQuery(query.select(), query.oracleSelect());
+                    int rowCount = verifyQuery(verifier, query);
                     nonEmptyCount.addAndGet(Integer.signum(rowCount));
                     totalRowCount.addAndGet(rowCount);
                 } catch (AssertionError | RuntimeException | SQLException failure) {
-                    // Two window grids can leave no instant between the time bounds of a join.
-                    if (failure instanceof AustralisException
-                            && failure.getMessage().contains("no pair of rows can satisfy")) {
-                        unsatisfiableCount.incrementAndGet();
+                    if (isExpectedRefusal(failure)) {
+                        refusedCount.incrementAndGet();
                     } else {
                         failures.add("%nData set %d, query %d:%n%s%n%.20000s%n"
                                 .formatted(dataSet, index, query.select(), failure));

@@ -32,7 +32,7 @@ final class TokenRewriter {
             ALL AND AS ASYMMETRIC BETWEEN BOTH BY CASE CROSS CURRENT DISTINCT ELSE END ESCAPE EXCEPT EXISTS FALSE FETCH \
             FOR FROM FULL GROUP GROUPING HAVING IN INNER INTERSECT IS JOIN LATERAL LEADING LEFT LIKE LIMIT NATURAL NEXT NOT \
             NULL OF OFFSET ON ONLY OR ORDER OUTER OVER PARTITION QUALIFY RANGE RECURSIVE RIGHT ROW ROWS SELECT SIMILAR \
-            SYMMETRIC SYSTEM_TIME TABLE THEN TO TRAILING TRUE UNION UNKNOWN USING VALUES WHEN WHERE WINDOW WITH""".split(" "));
+            SYMMETRIC SYSTEM_TIME TABLE TABLESAMPLE THEN TO TRAILING TRUE UNION UNKNOWN USING VALUES WHEN WHERE WINDOW WITH""".split(" "));
     private static final Set<String> FUNCTIONS_OF_A_UNIT = Set.of("EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF");
     private static final Set<String> CAST_FUNCTIONS = Set.of("CAST", "TRY_CAST");
 
@@ -101,13 +101,17 @@ final class TokenRewriter {
     }
 
     private void rewriteWord(Token token) {
-        if (cursor.peekToken().matches("JOIN") && !previousWord.equals(".") && !previousWord.equals("AS")) {
-            if (token.matches("ASOF")) {
+        if (token.matches("MATCH_RECOGNIZE") && cursor.peekToken().matches("(")) {
+ throw token.position().createError("MATCH_RECOGNIZE is not supported; use LAG, a self-join with a time bound, or SESSION");
+ }
+ boolean precedesJoin = cursor.peekToken().matches("JOIN");
+if (!previousWord.equals(".") && !previousWord.equals("AS")) {
+            if (token.matches("ASOF") && (precedesJoin || cursor.peekToken().matches("LEFT"))) {
                 throw token.position()
                         .createError(
                                 "ASOF JOIN is not supported; use FOR SYSTEM_TIME AS OF, or JOIN LATERAL (... ORDER BY ts DESC LIMIT 1)");
             }
-            if (token.matches("SEMI") || token.matches("ANTI")) {
+            if (precedesJoin && (token.matches("SEMI") || token.matches("ANTI"))) {
                 cursor.expectToken("JOIN");
                 appendLine(token, previousWord.equals("LEFT") ? "JOIN" : "LEFT JOIN");
                 return;

@@ -75,7 +75,10 @@ final class TableParser {
         Schema schema = Schema.of();
         cursor.expectToken("(");
         do {
-            if (keyClause.acceptTableConstraint(cursor)) {
+            if (cursor.peekToken().matches("WATERMARK") && cursor.peekToken(1).matches("FOR")) {
+ throw cursor.peekToken().position().createError("WATERMARK is not supported, because sources set the boundaries; use WITH (time_column = '...')" + " and 'ingest --max-disorder'");
+ }
+ if (keyClause.acceptTableConstraint(cursor)) {
                 continue;
             }
             Token name = cursor.readIdentifier("a column name");

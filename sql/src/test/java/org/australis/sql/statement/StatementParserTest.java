@@ -118,6 +118,12 @@ class StatementParserTest {
     @CsvSource(delimiterString = "==>", quoteCharacter = '~', textBlock = """
             ^INSERT INTO t VALUES (1) ==> expected CREATE, ALTER, DROP, EXPLAIN or SHOW, but found 'INSERT'
             ^SELECT 1 ==> CREATE QUERY name AS SELECT
+            CREATE TABLE t (ts TIMESTAMP, PRIMARY KEY (^k)) ==> is not a column
+            CREATE TABLE t (ts TIMESTAMP, k INT, PRIMARY KEY (k, ^ts) NOT ENFORCED) ==> remove it from the PRIMARY KEY
+            CREATE TABLE t (ts TIMESTAMP, k INT PRIMARY KEY, j INT ^PRIMARY KEY) ==> already has a PRIMARY KEY
+            CREATE TABLE t (ts TIMESTAMP, ^k INT PRIMARY KEY) WITH (retention = '7d') ==> remove the retention option
+            CREATE REFERENCE TABLE t (^k INT NOT NULL PRIMARY KEY) ==> has no versions
+            CREATE TABLE t (ts TIMESTAMP, ^WATERMARK FOR ts AS ts) ==> use WITH (time_column
             SHOW TABLES ^SHOW VIEWS ==> expected ';'
             SHOW TABLES ^/* open ==> no closing */
             SHOW ^? ==> unexpected character '?'
