@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -30,9 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Checks that ten times the rows in the same span of event time cost about ten times the CPU time and state. The batch
  * size is fixed, so work per boundary that follows the size of the state would also be quadratic here. The property
- * {@code scaling.rows} sets the larger row count, and prints the figures.
+ * {@code scaling.rows} sets the larger row count, and prints the figures. {@code scaling.cases} selects cases by a regular expression.
  */
-class WindowScalingTest {
+class OperatorScalingTest {
     private static final String ROW_COUNT_PROPERTY = "scaling.rows";
     private static final int LARGE_ROW_COUNT = Integer.getInteger(ROW_COUNT_PROPERTY, 50_000);
     private static final int BATCH_ROW_COUNT = 500;
@@ -85,6 +86,7 @@ class WindowScalingTest {
             AS OF, tolerance ==> SELECT * FROM t l JOIN t FOR SYSTEM_TIME AS OF l.ts AS s ON ABS(l.x - s.x) < $e
             """)
     void costGrowsLinearly(String name, String select) {
+assumeTrue(name.matches(System.getProperty("scaling.cases", ".*")));
         StringBuilder figures = new StringBuilder("| " + name);
         for (boolean hasOneKey : List.of(true, false)) {
             Cost large = measureCost(select, LARGE_ROW_COUNT, hasOneKey);

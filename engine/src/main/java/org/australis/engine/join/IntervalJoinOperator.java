@@ -1,6 +1,10 @@
 package org.australis.engine.join;
 
+import java.util.function.IntToLongFunction;
+import java.util.BitSet;
 import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -102,7 +106,9 @@ public final class IntervalJoinOperator implements Operator {
                 matcher.emitPairs(left.getChunk(index), newRight, range, output);
             }
         } else if (node.type() == JoinType.SEMI) {
-            left.retainRows(chunk -> emitMatchedRows(chunk, chunk.equals(newLeft) ? 0 : oldRightCount, output));
+            for (int index = 0; index < left.getChunkCount(); index++) {
+ emitMatchedRows(index, index < oldLeftCount ? oldRightCount : 0, output);
+ }
         }
         for (int index = 0; emitsUnmatchedRows(node.type()) && index < left.getChunkCount(); index++) {
             emitUnmatchedRows(left.getChunk(index), boundary, output);
@@ -116,15 +122,27 @@ public final class IntervalJoinOperator implements Operator {
         previousBoundary = boundary;
     }
 
-    /** Emits the rows that have a partner from {@code firstRightChunk} on, and returns the others; null means all rows. */
-    private int @Nullable [] emitMatchedRows(Chunk chunk, int firstRightChunk, Consumer<Batch> output) {
+    /** Emits and removes the rows of a left chunk that have a partner from {@code firstRightChunk} on. */
+    private void emitMatchedRows(int leftIndex, int firstRightChunk, Consumer<Batch> output) {
         if (firstRightChunk == right.getChunkCount()) {
-            return null;
+            return;
         }
-        long[] matchTimes = findMatchTimes(chunk, chunk.selectRows(_ -> true), firstRightChunk);
-        int[] matched = chunk.selectRows(row -> matchTimes[row] != Timestamps.END);
-        JoinOutput.emitLeftRows(chunk.rows, matched, row -> matchTimes[row], program.schema(), output);
-        return matched.length == 0 ? null : chunk.selectRows(row -> matchTimes[row] == Timestamps.END);
+        Chunk chunk = left.getChunk(leftIndex);
+        BitSet emittedRows = left.getRemovedRows(leftIndex);
+        Int2LongMap matchTimes = new Int2LongOpenHashMap();
+        if (firstRightChunk < right.getChunkCount() - 1 || !matcher.tryFindFewMatches(chunk, right.getChunk(firstRightChunk), range, matchTimes)) {
+            long[] allTimes = findMatchTimes(chunk, chunk.selectRows(row -> !emittedRows.get(row)), firstRightChunk);
+            emitAndRemoveRows(leftIndex, chunk.selectRows(row -> allTimes[row] != Timestamps.END), row -> allTimes[row], output);
+        } else {
+            emitAndRemoveRows(leftIndex, matchTimes.keySet().intStream().filter(row -> !emittedRows.get(row)).toArray(), matchTimes, output);
+        }
+    }
+
+    private void emitAndRemoveRows(int leftIndex, int[] rows, IntToLongFunction resultTimes, Consumer<Batch> output) {
+        if (rows.length > 0) {
+            JoinOutput.emitLeftRows(left.getChunk(leftIndex).rows, rows, resultTimes, program.schema(), output);
+            left.removeRows(leftIndex, rows);
+        }
     }
 
     private void emitUnmatchedRows(Chunk chunk, long boundary, Consumer<Batch> output) {

@@ -1,5 +1,7 @@
 package org.australis.engine.join;
 
+import java.util.BitSet;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -29,7 +31,16 @@ final class JoinSide {
     private long pendingBytes;
     private long chunkBytes;
 
-    private record Entry(Chunk chunk, int level) {}
+    /** Forks share an entry, so {@code removedRows} is never modified. */
+ private record Entry(Chunk chunk, int level, BitSet removedRows) {
+ Batch selectLiveRows(long minTime) {
+ if (removedRows.isEmpty() && minTime <= chunk.minTime) {
+ return chunk.rows;
+ }
+ int[] rows = chunk.selectRows(row -> chunk.times[row] >= minTime && !removedRows.get(row));
+ return chunk.rows.gather(rows, rows.length);
+ }
+ }
 
     JoinSide(List<Integer> keys, int timeColumn) {
         this.keys = keys;
@@ -50,7 +61,7 @@ final class JoinSide {
         Batch batch = Batch.concatenate(pendingBatches);
         pendingBatches.clear();
         pendingBytes = 0;
-        addChunk(new Chunk(batch, keys, timeColumn), 0);
+        addChunk(batch, 0);
         return entries.getLast().chunk();
     }
 
@@ -62,19 +73,17 @@ final class JoinSide {
         return entries.get(index).chunk();
     }
 
-    /** Replaces each chunk by the rows that {@code selector} returns for it, where null stands for all rows. */
-    void retainRows(Function<Chunk, int @Nullable []> selector) {
-        List<Entry> previous = entries;
-        entries = new ArrayList<>(previous.size() + 1);
-        chunkBytes = 0;
-        for (Entry entry : previous) {
-            int[] rows = selector.apply(entry.chunk());
-            if (rows == null || rows.length == entry.chunk().getRowCount()) {
-                addChunk(entry.chunk(), entry.level());
-            } else if (rows.length > 0) {
-                addChunk(new Chunk(entry.chunk().rows.gather(rows, rows.length), keys, timeColumn), entry.level());
-            }
-        }
+    /** Returns the rows of a chunk that are removed but still indexed. The caller must not modify the set. */
+    BitSet getRemovedRows(int index) {
+        return entries.get(index).removedRows();
+    }
+
+    /** Marks rows of a chunk as removed. The chunk is copied without them once they are the majority. */
+    void removeRows(int index, int[] rows) {
+        Entry entry = entries.get(index);
+        BitSet removedRows = (BitSet) entry.removedRows().clone();
+        IntStream.of(rows).forEach(removedRows::set);
+        entries.set(index, new Entry(entry.chunk(), entry.level(), removedRows));
     }
 
     /**
@@ -84,12 +93,20 @@ final class JoinSide {
     void compact(long boundary, long retention) {
         long minLiveTime = Timestamps.subtract(boundary, retention);
         long minKeptTime = Timestamps.subtract(minLiveTime, Math.max(retention, 0));
-        retainRows(chunk -> {
-            if (chunk.maxTime < minLiveTime || boundary == Timestamps.END) {
-                return new int[0];
-            }
-            return chunk.minTime < minKeptTime ? chunk.selectRows(row -> chunk.times[row] >= minLiveTime) : null;
-        });
+        List<Entry> previous = entries;
+ entries = new ArrayList<>(previous.size() + 1);
+ chunkBytes = 0;
+ for (Entry entry : previous) {
+ Chunk chunk = entry.chunk();
+ if (chunk.maxTime < minLiveTime || boundary == Timestamps.END) {
+ continue;
+ }
+ if (chunk.minTime < minKeptTime || 2 * entry.removedRows().cardinality() > chunk.getRowCount()) {
+ addChunk(entry.selectLiveRows(minLiveTime), entry.level());
+ } else {
+ addEntry(entry);
+ }
+ }
         while (canMergeLastChunks()) {
             mergeLastChunks();
         }
@@ -103,14 +120,14 @@ final class JoinSide {
     void writeState(WireWriter writer) {
         writer.writeList(entries, (target, entry) -> {
             target.writeVarLong(entry.level());
-            BatchChunks.writeBatch(target, entry.chunk().rows);
+            BatchChunks.writeBatch(target, entry.selectLiveRows(Timestamps.BEGINNING));
         });
     }
 
     void readState(WireReader reader) {
         for (int count = reader.readCount(reader.remaining()); count > 0; count--) {
             int level = reader.readCount(MAX_LEVEL);
-            addChunk(new Chunk(BatchChunks.readBatch(reader), keys, timeColumn), level);
+            addChunk(BatchChunks.readBatch(reader), level);
         }
     }
 
@@ -118,10 +135,13 @@ final class JoinSide {
         return pendingBytes + chunkBytes;
     }
 
-    private void addChunk(Chunk chunk, int level) {
-        entries.add(new Entry(chunk, level));
-        chunkBytes += chunk.estimateBytes();
-    }
+    private void addChunk(Batch rows, int level) {
+ if (!rows.isEmpty()) {
+ addEntry(new Entry(new Chunk(rows, keys, timeColumn), level, new BitSet(0)));
+ }
+ }
+
+ private void addEntry(Entry entry) { entries.add(entry); chunkBytes += entry.chunk().estimateBytes(); }
 
     private boolean canMergeLastChunks() {
         if (entries.size() < MERGE_FAN_IN) {
@@ -142,10 +162,10 @@ final class JoinSide {
         List<Entry> merged = entries.subList(entries.size() - MERGE_FAN_IN, entries.size());
         List<Batch> batches = new ArrayList<>();
         for (Entry entry : merged) {
-            batches.add(entry.chunk().rows);
+            batches.add(entry.selectLiveRows(Timestamps.BEGINNING));
             chunkBytes -= entry.chunk().estimateBytes();
         }
         merged.clear();
-        addChunk(new Chunk(Batch.concatenate(batches), keys, timeColumn), level);
+        addChunk(Batch.concatenate(batches), level);
     }
 }

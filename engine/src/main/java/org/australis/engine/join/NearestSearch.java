@@ -1,5 +1,6 @@
 package org.australis.engine.join;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.australis.engine.expression.RowPairs;
@@ -7,7 +8,7 @@ import org.australis.engine.plan.PairLimit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a superset of each left row's first pairs in one right chunk. It visits the candidates in the order of the first
+ * Finds a superset of each left row's first pairs in several right chunks. It visits the candidates in the order of the first
  * ORDER BY term, in rounds of growing size, and stops after the last one that can tie with the last required pair.
  */
 final class NearestSearch {
@@ -31,129 +32,130 @@ final class NearestSearch {
 
     private final Distance distance;
     private final int pairLimit;
-    private final Chunk right;
-    private final @Nullable Cursor[] cursorsByRow;
+    private final Chunk left;
+    private final Cursor[] cursorsByRow;
 
-    private NearestSearch(Distance distance, int pairLimit, Chunk left, Chunk right) {
+    NearestSearch(Distance distance, int pairLimit, Chunk left) {
         this.distance = distance;
         this.pairLimit = pairLimit;
-        this.right = right;
+        this.left = left;
         cursorsByRow = new Cursor[left.matchableCount];
+        Arrays.setAll(cursorsByRow, Cursor::new);
     }
 
-    static void findPairs(
-            ChunkMatcher matcher,
-            Distance distance,
-            int pairLimit,
-            Chunk left,
-            LookupSide.Part right,
-            ChunkMatcher.PairConsumer consumer) {
-        NearestSearch search = new NearestSearch(distance, pairLimit, left, right.chunk());
+    /** Passes to {@code consumer} the pairs in {@code right} that the pairs of earlier calls do not rule out, at least. */
+    void findPairs(ChunkMatcher matcher, LookupSide.Part right, ChunkMatcher.PairConsumer consumer) {
         Probe probe = matcher.createProbe(left, right.chunk(), right.range(), true, (pairs, count) -> {
-            search.countPairs(pairs, count);
+            countPairs(right.chunk(), pairs, count);
             consumer.acceptPairs(pairs, count);
         });
         List<Cursor> cursors = new ArrayList<>();
-        for (int row = 0; row < left.matchableCount; row++) {
-            search.startRow(probe, row, cursors);
+        for (Cursor cursor : cursorsByRow) {
+            if (startRow(probe, cursor)) {
+                cursors.add(cursor);
+            }
         }
-        for (int limit = pairLimit;
-                !cursors.isEmpty();
-                limit = Math.min(2 * limit, ChunkMatcher.MAX_ROUND_CANDIDATE_COUNT)) {
+        for (int limit = pairLimit; !cursors.isEmpty(); limit = Math.min(2 * limit, ChunkMatcher.MAX_ROUND_CANDIDATE_COUNT)) {
             int candidateCount = limit;
-            cursors.removeIf(cursor -> !cursor.addCandidates(probe, candidateCount));
+            ValueIndex index = right.chunk().getValueIndex(distance.right());
+            cursors.removeIf(cursor -> !cursor.addCandidates(probe, index, candidateCount));
             probe.flushCandidates();
         }
         probe.flushCandidates();
     }
 
-    /** Adds all candidates of a row if they are few, and otherwise a cursor. */
-    private void startRow(Probe probe, int row, List<Cursor> cursors) {
+    /** Adds all candidates of a row if they are few. Otherwise positions its cursor and returns true. */
+    private boolean startRow(Probe probe, Cursor cursor) {
+        int row = cursor.row;
         int from = probe.findStart(row);
         int to = probe.findEnd(row, from);
-        int bucketStart = right.getBucketStart(probe.probing.hashes[row]);
-        int bucketEnd = right.getBucketEnd(probe.probing.hashes[row]);
-        double origin = distance.left() == null ? 0 : distance.left().readValue(probe.probing.rows, row);
+        int bucketStart = probe.indexed.getBucketStart(left.hashes[row]);
+        int bucketEnd = probe.indexed.getBucketEnd(left.hashes[row]);
+        double origin = distance.left() == null ? 0 : distance.left().readValue(left.rows, row);
+        cursor.missingPairCount = 0;
         // A cursor skips the rest of the bucket, so it visits about bucket size / (to - from) rows for each candidate.
         long surplus = ((long) to - from) / pairLimit;
-        if (surplus <= MAX_UNSORTED_CANDIDATE_COUNT
-                || !Double.isFinite(origin)
+        if (surplus <= MAX_UNSORTED_CANDIDATE_COUNT || !Double.isFinite(origin)
                 || surplus * (to - from) * Probe.MAX_UNINDEXED_CANDIDATE_COUNT < bucketEnd - bucketStart) {
             probe.addCandidates(row, from, to);
-        } else if (!probe.tryAddBand(row, from, to, MAX_UNSORTED_CANDIDATE_COUNT * (pairLimit + 3))) {
-            Cursor cursor = new Cursor(right.getValueIndex(distance.right()), row, from, to, bucketStart, bucketEnd);
-            cursor.moveToOrigin(probe, distance, origin);
-            for (int position = cursor.regularEnd; position < bucketEnd; position++) {
-                probe.addIfWithin(row, cursor.index.rows[position], from, to);
-            }
-            cursorsByRow[row] = cursor;
-            cursors.add(cursor);
+            return false;
         }
+        if (probe.tryAddBand(row, from, to, MAX_UNSORTED_CANDIDATE_COUNT * (pairLimit + 3))) {
+            return false;
+        }
+        ValueIndex index = probe.indexed.getValueIndex(distance.right());
+        cursor.from = from;
+        cursor.to = to;
+        cursor.bucketStart = bucketStart;
+        cursor.regularEnd = index.findRegularEnd(bucketStart, bucketEnd);
+        cursor.missingPairCount = pairLimit;
+        cursor.origin = distance.left() != null ? origin : distance.descending() ? Double.MAX_VALUE : -Double.MAX_VALUE;
+        cursor.below = index.findPosition(cursor.origin, bucketStart, cursor.regularEnd);
+        cursor.above = cursor.below;
+        ValueBand band = probe.band;
+        if (band != null && band.columns().left().equals(distance.left()) && band.columns().right().equals(distance.right())) {
+            cursor.limitDistance(band.getRadius());
+        }
+        for (int position = cursor.regularEnd; position < bucketEnd; position++) {
+            probe.addIfWithin(row, index.rows[position], from, to);
+        }
+        return true;
     }
 
-    private void countPairs(RowPairs pairs, int count) {
+    private void countPairs(Chunk right, RowPairs pairs, int count) {
         for (int index = 0; index < count; index++) {
             Cursor cursor = cursorsByRow[pairs.leftRows()[index]];
             double value = distance.right().readValue(right.rows, pairs.rightRows()[index]);
-            if (cursor != null && Double.isFinite(value) && ++cursor.pairCount == pairLimit) {
-                cursor.limitDistance(Math.abs(value - cursor.origin));
+            if (Double.isFinite(value) && --cursor.missingPairCount == 0) {
+                if (distance.left() != null) {
+                    cursor.limitDistance(Math.abs(value - cursor.origin));
+                } else if (distance.descending()) {
+                    cursor.minValue = value;
+                } else {
+                    cursor.maxValue = value;
+                }
             }
         }
     }
 
-    /** One left row's walk over the regular values of a bucket. It has visited the positions {@code [below, above)}. */
+    /**
+     * One left row's walk over the regular values of a bucket, whose rows {@code [from, to)} are candidates. It has visited
+     * the positions {@code [below, above)}. The bounds of the values carry over to the next chunk.
+     */
     private static final class Cursor {
-        final ValueIndex index;
         final int row;
-        final int from;
-        final int to;
-        final int bucketStart;
-        final int regularEnd;
+        double minValue = Double.NEGATIVE_INFINITY;
+        double maxValue = Double.POSITIVE_INFINITY;
         double origin;
-        double maxDistance = Double.MAX_VALUE;
+        int from;
+        int to;
+        int bucketStart;
+        int regularEnd;
         int below;
         int above;
-        int pairCount;
+        int missingPairCount;
 
-        Cursor(ValueIndex index, int row, int from, int to, int bucketStart, int bucketEnd) {
-            this.index = index;
+        Cursor(int row) {
             this.row = row;
-            this.from = from;
-            this.to = to;
-            this.bucketStart = bucketStart;
-            regularEnd = index.findRegularEnd(bucketStart, bucketEnd);
-        }
-
-        void moveToOrigin(Probe probe, Distance distance, double leftValue) {
-            origin = distance.left() != null || regularEnd == bucketStart
-                    ? leftValue
-                    : index.values[distance.descending() ? regularEnd - 1 : bucketStart];
-            below = index.findPosition(origin, bucketStart, regularEnd);
-            above = below;
-            ValueBand band = probe.band;
-            if (band != null
-                    && band.columns().left().equals(distance.left())
-                    && band.columns().right().equals(distance.right())) {
-                limitDistance(band.getRadius());
-            }
         }
 
         void limitDistance(double limit) {
-            maxDistance = Math.min(maxDistance, limit + ValueColumn.computeRoundingError(origin, limit));
+            double radius = limit + ValueColumn.computeRoundingError(origin, limit);
+            minValue = Math.max(minValue, origin - radius);
+            maxValue = Math.min(maxValue, origin + radius);
         }
 
         /** Adds the next {@code count} candidates. Returns false if fewer were left. */
-        boolean addCandidates(Probe probe, int count) {
+        boolean addCandidates(Probe probe, ValueIndex index, int count) {
             int addedCount = 0;
             while (addedCount < count) {
-                double distanceBelow =
-                        below > bucketStart ? origin - index.values[below - 1] : Double.POSITIVE_INFINITY;
-                double distanceAbove = above < regularEnd ? index.values[above] - origin : Double.POSITIVE_INFINITY;
-                if (Math.min(distanceBelow, distanceAbove) > maxDistance) {
+                boolean hasBelow = below > bucketStart && index.values[below - 1] >= minValue;
+                boolean hasAbove = above < regularEnd && index.values[above] <= maxValue;
+                if (!hasBelow && !hasAbove) {
                     return false;
                 }
-                int candidate = index.rows[distanceBelow < distanceAbove ? --below : above++];
-                addedCount += probe.addIfWithin(row, candidate, from, to) ? 1 : 0;
+                boolean isBelowNearer = hasBelow && (!hasAbove || origin - index.values[below - 1] < index.values[above] - origin);
+                addedCount += probe.addIfWithin(row, index.rows[isBelowNearer ? --below : above++], from, to) ? 1 : 0;
             }
             return true;
         }

@@ -21,6 +21,7 @@ final class Probe {
     private final IntConsumer bufferConsumer;
     private @Nullable ValueIndex bandIndex;
     private int bufferedCount;
+private long testedCount;
 
     /**
      * Creates a pass. In {@code range}, {@code band} and {@code buffer}, the left side is the probing one.
@@ -120,9 +121,14 @@ final class Probe {
         return true;
     }
 
-    void flushCandidates() {
+    long getTestedCount() {
+return testedCount;
+}
+
+void flushCandidates() {
         if (bufferedCount > 0) {
             bufferConsumer.accept(bufferedCount);
+testedCount += bufferedCount;
             bufferedCount = 0;
         }
     }
