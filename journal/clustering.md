@@ -18,7 +18,7 @@ A counter as `cluster_id` would depend on the start and on partitioning, so the 
 
 Two rows that are both within one gap of now, and within the tolerance on the same side of a value, are already linked. A new row
 therefore needs only its nearest neighbor on each side. Million rows per CPU second at 100,000 / 1,000,000 rows, from
-`WindowScalingTest`. The versions were not timed alternately, and other work saturated the machine.
+`OperatorScalingTest`. The versions were not timed alternately, and other work saturated the machine.
 
 | Index | Dense, one key | Dense, 100 rows per key | Sparse, one key |
 |---|---|---|---|

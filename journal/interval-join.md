@@ -65,6 +65,8 @@ Merging gains nothing on Sky Watch and costs `counterpart` about 15%. It is kept
 
 ## Known costs
 
+The first two were removed later; see `value-index.md`.
+
 - A keyless join is quadratic in the rate, because the band is a filter and not an index. At ten times the rate,
   `cone_coincidence` has a hundred times the candidates. Using the declination zone as a derived key would fix that.
 - A SEMI join visits every unmatched left row at each boundary that brings right rows.

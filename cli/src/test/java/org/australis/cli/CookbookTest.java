@@ -1,24 +1,25 @@
 package org.australis.cli;
 
-import java.nio.file.Files;
-import org.junit.jupiter.api.Timeout;
-import java.util.Set;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.australis.lab.cluster.LocalCluster;
-import java.util.Map;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
-import org.australis.lab.cluster.LocalClusterOptions;
-import java.util.List;
-import java.io.IOException;
-import org.australis.lab.wan.WanProfile;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import static org.australis.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cli.CommandResult.runCommand;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.australis.lab.cluster.LocalCluster;
+import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.wan.WanProfile;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs examples/cookbook. The MeerTRAP values were computed independently, with DuckDB and Python. The others follow from
@@ -35,7 +36,8 @@ class CookbookTest {
             "hits", COOKBOOK.resolve("network/hits.csv"),
             "injections", COOKBOOK.resolve("network/injections.csv"),
             "sources", COOKBOOK.resolve("network/sources.csv"));
-    private static final List<Path> TABLE_SCRIPTS = List.of(MEERTRAP.resolve("tables.sql"), COOKBOOK.resolve("network/tables.sql"));
+    private static final List<Path> TABLE_SCRIPTS =
+            List.of(MEERTRAP.resolve("tables.sql"), COOKBOOK.resolve("network/tables.sql"));
 
     @TempDir
     static Path outputDirectory;
@@ -43,7 +45,8 @@ class CookbookTest {
     @BeforeAll
     static void runRecipes() throws IOException {
         List<Object> arguments = new ArrayList<>(List.of("run", "--output-dir", outputDirectory));
-        Stream.concat(TABLE_SCRIPTS.stream(), listRecipes().stream()).forEach(script -> arguments.addAll(List.of("-f", script)));
+        Stream.concat(TABLE_SCRIPTS.stream(), listRecipes().stream())
+                .forEach(script -> arguments.addAll(List.of("-f", script)));
         FILES_BY_TABLE.forEach((table, file) -> arguments.addAll(List.of("--input", table + "=" + file)));
         runCommand(arguments.toArray()).assertSuccess();
     }
@@ -51,7 +54,10 @@ class CookbookTest {
     @Test
     void beamClusteringFindsTheConnectedComponents() throws IOException {
         assertThat(readRows("beam_clustering")).hasSize(1509).anyMatch(row -> row.endsWith(",73.21,1357,175"));
-        assertThat(readColumn("beam_clustering", 4).stream().mapToInt(Integer::parseInt).sum()).isEqualTo(7213);
+        assertThat(readColumn("beam_clustering", 4).stream()
+                        .mapToInt(Integer::parseInt)
+                        .sum())
+                .isEqualTo(7213);
     }
 
     @Test
@@ -70,7 +76,9 @@ class CookbookTest {
 
     @Test
     void vetoDropsOnlyTheEventsOfTheSiteWithInterference() throws IOException {
-        assertThat(readRows("interference_veto")).hasSize(15).filteredOn(row -> row.startsWith("12:00:20"))
+        assertThat(readRows("interference_veto"))
+                .hasSize(15)
+                .filteredOn(row -> row.startsWith("12:00:20"))
                 .containsExactly("12:00:20.040Z,south,301.0");
     }
 
@@ -89,26 +97,35 @@ class CookbookTest {
 
     @Test
     void fullAlertFiresForTheNewSourceOutsideItsHoldOff() throws IOException {
-        assertThat(readRows("full_alert")).map(row -> row.substring(0, row.lastIndexOf(',')))
+        assertThat(readRows("full_alert"))
+                .map(row -> row.substring(0, row.lastIndexOf(',')))
                 .containsExactly("12:00:10Z,500.0,25.0,3,1", "12:30:00.020Z,500.0,16.0,2,3");
     }
 
     @Test
     void clusterGivesIdenticalResults(@TempDir Path path) throws Exception {
-        try (LocalCluster _ = LocalCluster.start(path, new LocalClusterOptions(3, 2, WanProfile.RING))) {
+        try (LocalCluster _ = LocalCluster.start(path, new LocalClusterOptions(3, 1, WanProfile.RING))) {
             TABLE_SCRIPTS.forEach(script -> runOnCluster(path, "sql", "-f", script));
             runOnCluster(path, "ingest", "pulsars", FILES_BY_TABLE.get("pulsars"));
-            listRecipes().forEach(script -> runOnCluster(path, "sql", "-f", script));
+            StringBuilder recipes = new StringBuilder();
+            for (Path recipe : listRecipes()) {
+                recipes.append('\n').append(Files.readString(recipe));
+            }
+            runOnCluster(path, "sql", "-e", recipes);
             runOnCluster(path, "ingest", "sources", FILES_BY_TABLE.get("sources"), "--until", CATALOGUE_END);
             for (String table : List.of("hits", "injections", "detections")) {
                 runOnCluster(path, "ingest", table, FILES_BY_TABLE.get(table), "--close");
             }
 
             for (Path recipe : listRecipes()) {
-                String query = recipe.getFileName().toString().replace(".sql", "").replace('-', '_');
-                assertThat(readStableOutput(path, query)).isEqualTo(Files.readString(outputDirectory.resolve(query + ".csv")));
+                String query =
+                        recipe.getFileName().toString().replace(".sql", "").replace('-', '_');
+                assertThat(readStableOutput(path, query))
+                        .isEqualTo(Files.readString(outputDirectory.resolve(query + ".csv")));
             }
-            assertThat(runOnCluster(path, "sql", "-e", "EXPLAIN full_alert")).contains("stage 8:").doesNotContain("stage 9:");
+            assertThat(runOnCluster(path, "sql", "-e", "EXPLAIN full_alert"))
+                    .contains("stage 8:")
+                    .doesNotContain("stage 9:");
 
             runOnCluster(path, "sql", "-e", """
                     CREATE QUERY late WITH (start = '2027-01-31 13:05:00') AS
@@ -122,22 +139,33 @@ class CookbookTest {
     }
 
     private static String runOnCluster(Path cluster, Object... arguments) {
-        return runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster)).toArray()).assertSuccess().output();
+        return runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster))
+                        .toArray())
+                .assertSuccess()
+                .output();
     }
 
     private static List<Path> listRecipes() throws IOException {
         try (Stream<Path> paths = Files.walk(COOKBOOK, 2)) {
-            return paths.filter(path -> path.toString().endsWith(".sql") && !TABLE_SCRIPTS.contains(path)).sorted().toList();
+            return paths.filter(path -> path.toString().endsWith(".sql") && !TABLE_SCRIPTS.contains(path))
+                    .sorted()
+                    .toList();
         }
     }
 
     /** Returns the lines after the header, without the date of the invented data. */
     private static List<String> readRows(String query) throws IOException {
-        return Files.readAllLines(outputDirectory.resolve(query + ".csv")).stream().skip(1).map(line -> line.replace("2027-01-31T", "")).toList();
+        return Files.readAllLines(outputDirectory.resolve(query + ".csv")).stream()
+                .skip(1)
+                .map(line -> line.replace("2027-01-31T", ""))
+                .toList();
     }
 
     /** Returns the values that are not NULL. */
     private static List<String> readColumn(String query, int index) throws IOException {
-        return readRows(query).stream().map(row -> row.split(",", -1)[index]).filter(value -> !value.isEmpty()).toList();
+        return readRows(query).stream()
+                .map(row -> row.split(",", -1)[index])
+                .filter(value -> !value.isEmpty())
+                .toList();
     }
 }

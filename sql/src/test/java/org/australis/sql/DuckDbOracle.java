@@ -90,18 +90,18 @@ final class DuckDbOracle implements AutoCloseable {
     }
 
     /** Like {@link #evaluateQuery}. It is slower, but DuckDB's optimizer changes the result of some joins on inequalities. */
- List<String> evaluateWithoutOptimizer(String select) throws SQLException {
- try (Statement statement = connection.createStatement()) {
- statement.execute("PRAGMA disable_optimizer");
- try {
- return evaluateQuery(select);
- } finally {
- statement.execute("PRAGMA enable_optimizer");
- }
- }
- }
+    List<String> evaluateWithoutOptimizer(String select) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("PRAGMA disable_optimizer");
+            try {
+                return evaluateQuery(select);
+            } finally {
+                statement.execute("PRAGMA enable_optimizer");
+            }
+        }
+    }
 
- /** Returns sorted lines in which equal numbers of different types look the same. */
+    /** Returns sorted lines in which equal numbers of different types look the same. */
     static List<String> formatRows(Schema schema, Batch batch) {
         return IntStream.range(0, batch.rowCount())
                 .mapToObj(row -> IntStream.range(0, schema.size())

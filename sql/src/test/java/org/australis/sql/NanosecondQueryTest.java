@@ -1,18 +1,19 @@
 package org.australis.sql;
 
-import org.australis.core.batch.Column;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.australis.core.time.Timestamps;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.australis.sql.statement.PlannerOptions;
-import org.australis.engine.PipelineOptions;
-import org.australis.core.batch.Batch;
-import org.australis.sql.catalog.MemoryCatalog;
-import org.australis.sql.syntax.SqlText;
-import org.australis.sql.statement.StatementParser;
-import java.util.Map;
-import org.australis.engine.plan.QueryPlan;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.catalog.MemoryCatalog;
+import org.australis.sql.statement.PlannerOptions;
+import org.australis.sql.statement.StatementParser;
+import org.australis.sql.syntax.SqlText;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the forms that Calcite's validator rejects or truncates to milliseconds. DuckDB's intervals are too coarse for them. */
 class NanosecondQueryTest {
@@ -39,7 +40,9 @@ class NanosecondQueryTest {
         LocalQuery query = new LocalQuery(plan, new PipelineOptions(Timestamps.BEGINNING, Map.of(), Long.MAX_VALUE));
 
         query.accept("t", new Batch(TIMES.length, TIMES, new Column[] {
-            new Column.Longs(TIMES, null), new Column.Ints(new int[] {7, 7, 8}, null), new Column.Ints(new int[] {1, 2, 3}, null)
+            new Column.Longs(TIMES, null),
+            new Column.Ints(new int[] {7, 7, 8}, null),
+            new Column.Ints(new int[] {1, 2, 3}, null)
         }));
 
         String rows = String.join(" ", DuckDbOracle.formatRows(plan.schema(), query.advance(Timestamps.END)));

@@ -1,11 +1,11 @@
 package org.australis.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -86,7 +86,7 @@ class OperatorScalingTest {
             AS OF, tolerance ==> SELECT * FROM t l JOIN t FOR SYSTEM_TIME AS OF l.ts AS s ON ABS(l.x - s.x) < $e
             """)
     void costGrowsLinearly(String name, String select) {
-assumeTrue(name.matches(System.getProperty("scaling.cases", ".*")));
+        assumeTrue(name.matches(System.getProperty("scaling.cases", ".*")));
         StringBuilder figures = new StringBuilder("| " + name);
         for (boolean hasOneKey : List.of(true, false)) {
             Cost large = measureCost(select, LARGE_ROW_COUNT, hasOneKey);

@@ -105,10 +105,10 @@ class QueryErrorTest {
             SELECT 1 FROM TABLE(TUMBLE(TABLE s, DESCRIPTOR(^ts), INTERVAL '1' DAY)) ==> cannot be the time column
             """)
     void namesPositionAndCause(String markedSelect, String cause) {
-assertRefusal(markedSelect, cause);
-}
+        assertRefusal(markedSelect, cause);
+    }
 
-static void assertRefusal(String markedSelect, String cause) {
+    static void assertRefusal(String markedSelect, String cause) {
         String marked = markedSelect.replace("$w", "TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND))");
         assertThatThrownBy(() -> TestTables.planQuery(marked.replace("^", "")))
                 .isInstanceOf(AustralisException.class)

@@ -58,14 +58,14 @@ final class QueryVerifier implements AutoCloseable {
     /** Compares {@code select} with an equivalent query in DuckDB's dialect, and returns the result's row count. */
     int verifyQuery(String select, String oracleSelect) throws SQLException {
         return verifyRows(select, oracle.evaluateQuery(oracleSelect));
- }
+    }
 
- DuckDbOracle getOracle() {
- return oracle;
- }
+    DuckDbOracle getOracle() {
+        return oracle;
+    }
 
- /** Compares {@code select} with a result of the oracle, and returns the row count. */
- int verifyRows(String select, List<String> expected) {
+    /** Compares {@code select} with a result of the oracle, and returns the row count. */
+    int verifyRows(String select, List<String> expected) {
         Set<Long> digests = new HashSet<>();
         Set<Long> startDigests = new HashSet<>();
         long start = shape.drawTime(new SplittableRandom(select.hashCode()), 1);

@@ -1,6 +1,5 @@
 package org.australis.sql;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
@@ -13,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ class RandomQueryTest {
     private final AtomicInteger nonEmptyCount = new AtomicInteger();
     private final AtomicInteger refusedCount = new AtomicInteger();
     private final AtomicInteger optimizerErrorCount = new AtomicInteger();
-private final AtomicLong totalRowCount = new AtomicLong();
+    private final AtomicLong totalRowCount = new AtomicLong();
     private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
 
     @Test
@@ -53,30 +53,32 @@ private final AtomicLong totalRowCount = new AtomicLong();
                 "%d queries: %d failed, %s refused, %s DuckDB optimizer errors, %s with rows, %s rows%n",
                 queryCount, failures.size(), refusedCount, optimizerErrorCount, nonEmptyCount, totalRowCount);
         assertThat(failures).isEmpty();
-assertThat(refusedCount.get()).isLessThanOrEqualTo(1 + queryCount / 100);
+        assertThat(refusedCount.get()).isLessThanOrEqualTo(1 + queryCount / 100);
         assertThat(nonEmptyCount.get()).isGreaterThan(queryCount * 3 / 4);
     }
 
     private int verifyQuery(QueryVerifier verifier, QueryGrammar.Query query) throws SQLException {
- List<String> expected = verifier.getOracle().evaluateQuery(query.oracleSelect());
- try {
- return verifier.verifyRows(query.select(), expected);
- } catch (AssertionError failure) {
- List<String> unoptimized = verifier.getOracle().evaluateWithoutOptimizer(query.oracleSelect());
- if (unoptimized.equals(expected)) {
- throw failure;
- }
- optimizerErrorCount.incrementAndGet();
- return verifier.verifyRows(query.select(), unoptimized);
- }
- }
+        List<String> expected = verifier.getOracle().evaluateQuery(query.oracleSelect());
+        try {
+            return verifier.verifyRows(query.select(), expected);
+        } catch (AssertionError failure) {
+            List<String> unoptimized = verifier.getOracle().evaluateWithoutOptimizer(query.oracleSelect());
+            if (unoptimized.equals(expected)) {
+                throw failure;
+            }
+            optimizerErrorCount.incrementAndGet();
+            return verifier.verifyRows(query.select(), unoptimized);
+        }
+    }
 
- /** Two window grids can leave no instant between a join's bounds, and nested grouping sets can exceed the size limit. */
- private static boolean isExpectedRefusal(Throwable failure) {
- return failure instanceof AustralisException && Stream.of("no pair of rows can satisfy", "more than 300 SELECTs").anyMatch(failure.getMessage()::contains);
- }
+    /** Two window grids can leave no instant between a join's bounds, and nested grouping sets can exceed the size limit. */
+    private static boolean isExpectedRefusal(Throwable failure) {
+        return failure instanceof AustralisException
+                && Stream.of("no pair of rows can satisfy", "more than 300 SELECTs")
+                        .anyMatch(failure.getMessage()::contains);
+    }
 
- private void verifyDataSet(QueryGrammar grammar, int dataSet) throws SQLException {
+    private void verifyDataSet(QueryGrammar grammar, int dataSet) throws SQLException {
         try (QueryVerifier verifier = new QueryVerifier(dataSet, TestTables.Shape.selectShape(dataSet))) {
             for (int index = 0; index < QUERIES_PER_DATA_SET; index++) {
                 QueryGrammar.Query query = grammar.generateQuery((long) dataSet * QUERIES_PER_DATA_SET + index);

@@ -1,7 +1,7 @@
 package org.australis.engine.join;
 
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -112,27 +112,27 @@ final class ChunkMatcher {
      * Lets a small right chunk probe a large left one, and records the result time of each left row's earliest pair.
      * Returns false, with an incomplete result, if that takes more candidates than the left chunk has rows.
      */
- boolean tryFindFewMatches(Chunk left, Chunk right, TimeRange range, Int2LongMap matchTimes) {
- if (right.matchableCount >= left.matchableCount) {
- return false;
- }
- Probe probe = createProbe(left, right, range, false, (pairs, count) -> {
- for (int index = 0; index < count; index++) {
- matchTimes.mergeLong(pairs.leftRows()[index], computePairTime(left, right, pairs, index), Math::min);
- }
- });
- for (int row = 0; row < right.matchableCount; row++) {
- int from = probe.findStart(row);
- probe.addCandidates(row, from, probe.findEnd(row, from));
- if (probe.getTestedCount() > left.matchableCount) {
- return false;
- }
- }
- probe.flushCandidates();
- return true;
- }
+    boolean tryFindFewMatches(Chunk left, Chunk right, TimeRange range, Int2LongMap matchTimes) {
+        if (right.matchableCount >= left.matchableCount) {
+            return false;
+        }
+        Probe probe = createProbe(left, right, range, false, (pairs, count) -> {
+            for (int index = 0; index < count; index++) {
+                matchTimes.mergeLong(pairs.leftRows()[index], computePairTime(left, right, pairs, index), Math::min);
+            }
+        });
+        for (int row = 0; row < right.matchableCount; row++) {
+            int from = probe.findStart(row);
+            probe.addCandidates(row, from, probe.findEnd(row, from));
+            if (probe.getTestedCount() > left.matchableCount) {
+                return false;
+            }
+        }
+        probe.flushCandidates();
+        return true;
+    }
 
- /** Starts a pass, which ends the previous one. */
+    /** Starts a pass, which ends the previous one. */
     Probe createProbe(Chunk left, Chunk right, TimeRange range, boolean isLeftProbing, PairConsumer consumer) {
         buffer = buffer.leftRows().length == 0 ? RowPairs.allocate(BUFFER_CAPACITY) : buffer;
         IntConsumer bufferConsumer = candidateCount -> {
@@ -153,10 +153,10 @@ final class ChunkMatcher {
     }
 
     private static long computePairTime(Chunk left, Chunk right, RowPairs pairs, int index) {
- return Math.max(left.rows.times()[pairs.leftRows()[index]], right.rows.times()[pairs.rightRows()[index]]);
- }
+        return Math.max(left.rows.times()[pairs.leftRows()[index]], right.rows.times()[pairs.rightRows()[index]]);
+    }
 
- /** Returns a lower bound for the pairs of {@code leftRow} with {@code rightRow} and the later rows of its bucket. */
+    /** Returns a lower bound for the pairs of {@code leftRow} with {@code rightRow} and the later rows of its bucket. */
     private static long computeEarliestPairTime(Chunk left, int leftRow, Chunk right, int rightRow) {
         return Math.max(left.rows.times()[leftRow], Timestamps.add(right.times[rightRow], right.minResultOffset));
     }

@@ -1,11 +1,11 @@
 package org.australis.engine.join;
 
-import java.util.function.IntToLongFunction;
-import java.util.BitSet;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
@@ -18,7 +18,6 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Executes a {@link PlanNode.IntervalJoin} that has no limit, at each boundary. Port 0 is the left input.
@@ -107,8 +106,8 @@ public final class IntervalJoinOperator implements Operator {
             }
         } else if (node.type() == JoinType.SEMI) {
             for (int index = 0; index < left.getChunkCount(); index++) {
- emitMatchedRows(index, index < oldLeftCount ? oldRightCount : 0, output);
- }
+                emitMatchedRows(index, index < oldLeftCount ? oldRightCount : 0, output);
+            }
         }
         for (int index = 0; emitsUnmatchedRows(node.type()) && index < left.getChunkCount(); index++) {
             emitUnmatchedRows(left.getChunk(index), boundary, output);
@@ -130,11 +129,21 @@ public final class IntervalJoinOperator implements Operator {
         Chunk chunk = left.getChunk(leftIndex);
         BitSet emittedRows = left.getRemovedRows(leftIndex);
         Int2LongMap matchTimes = new Int2LongOpenHashMap();
-        if (firstRightChunk < right.getChunkCount() - 1 || !matcher.tryFindFewMatches(chunk, right.getChunk(firstRightChunk), range, matchTimes)) {
+        if (firstRightChunk < right.getChunkCount() - 1
+                || !matcher.tryFindFewMatches(chunk, right.getChunk(firstRightChunk), range, matchTimes)) {
             long[] allTimes = findMatchTimes(chunk, chunk.selectRows(row -> !emittedRows.get(row)), firstRightChunk);
-            emitAndRemoveRows(leftIndex, chunk.selectRows(row -> allTimes[row] != Timestamps.END), row -> allTimes[row], output);
+            emitAndRemoveRows(
+                    leftIndex, chunk.selectRows(row -> allTimes[row] != Timestamps.END), row -> allTimes[row], output);
         } else {
-            emitAndRemoveRows(leftIndex, matchTimes.keySet().intStream().filter(row -> !emittedRows.get(row)).toArray(), matchTimes, output);
+            emitAndRemoveRows(
+                    leftIndex,
+                    matchTimes
+                            .keySet()
+                            .intStream()
+                            .filter(row -> !emittedRows.get(row))
+                            .toArray(),
+                    matchTimes,
+                    output);
         }
     }
 

@@ -1,10 +1,9 @@
 package org.australis.engine.join;
 
-import java.util.BitSet;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -32,15 +31,15 @@ final class JoinSide {
     private long chunkBytes;
 
     /** Forks share an entry, so {@code removedRows} is never modified. */
- private record Entry(Chunk chunk, int level, BitSet removedRows) {
- Batch selectLiveRows(long minTime) {
- if (removedRows.isEmpty() && minTime <= chunk.minTime) {
- return chunk.rows;
- }
- int[] rows = chunk.selectRows(row -> chunk.times[row] >= minTime && !removedRows.get(row));
- return chunk.rows.gather(rows, rows.length);
- }
- }
+    private record Entry(Chunk chunk, int level, BitSet removedRows) {
+        Batch selectLiveRows(long minTime) {
+            if (removedRows.isEmpty() && minTime <= chunk.minTime) {
+                return chunk.rows;
+            }
+            int[] rows = chunk.selectRows(row -> chunk.times[row] >= minTime && !removedRows.get(row));
+            return chunk.rows.gather(rows, rows.length);
+        }
+    }
 
     JoinSide(List<Integer> keys, int timeColumn) {
         this.keys = keys;
@@ -94,19 +93,19 @@ final class JoinSide {
         long minLiveTime = Timestamps.subtract(boundary, retention);
         long minKeptTime = Timestamps.subtract(minLiveTime, Math.max(retention, 0));
         List<Entry> previous = entries;
- entries = new ArrayList<>(previous.size() + 1);
- chunkBytes = 0;
- for (Entry entry : previous) {
- Chunk chunk = entry.chunk();
- if (chunk.maxTime < minLiveTime || boundary == Timestamps.END) {
- continue;
- }
- if (chunk.minTime < minKeptTime || 2 * entry.removedRows().cardinality() > chunk.getRowCount()) {
- addChunk(entry.selectLiveRows(minLiveTime), entry.level());
- } else {
- addEntry(entry);
- }
- }
+        entries = new ArrayList<>(previous.size() + 1);
+        chunkBytes = 0;
+        for (Entry entry : previous) {
+            Chunk chunk = entry.chunk();
+            if (chunk.maxTime < minLiveTime || boundary == Timestamps.END) {
+                continue;
+            }
+            if (chunk.minTime < minKeptTime || 2 * entry.removedRows().cardinality() > chunk.getRowCount()) {
+                addChunk(entry.selectLiveRows(minLiveTime), entry.level());
+            } else {
+                addEntry(entry);
+            }
+        }
         while (canMergeLastChunks()) {
             mergeLastChunks();
         }
@@ -136,12 +135,15 @@ final class JoinSide {
     }
 
     private void addChunk(Batch rows, int level) {
- if (!rows.isEmpty()) {
- addEntry(new Entry(new Chunk(rows, keys, timeColumn), level, new BitSet(0)));
- }
- }
+        if (!rows.isEmpty()) {
+            addEntry(new Entry(new Chunk(rows, keys, timeColumn), level, new BitSet(0)));
+        }
+    }
 
- private void addEntry(Entry entry) { entries.add(entry); chunkBytes += entry.chunk().estimateBytes(); }
+    private void addEntry(Entry entry) {
+        entries.add(entry);
+        chunkBytes += entry.chunk().estimateBytes();
+    }
 
     private boolean canMergeLastChunks() {
         if (entries.size() < MERGE_FAN_IN) {

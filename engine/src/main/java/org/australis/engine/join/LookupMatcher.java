@@ -68,16 +68,22 @@ final class LookupMatcher {
         JoinType type = program.type();
         long[] matchTimes = BatchChunks.repeatTime(Timestamps.END, left.getRowCount());
         FirstPairs.Program limit = program.limit();
- FirstPairs firstPairs = limit == null ? null : new FirstPairs(limit, left.rows, failures);
- NearestSearch.Distance distance = limit == null ? null : limit.distance();
- NearestSearch search = limit == null || distance == null ? null : new NearestSearch(distance, limit.count(), left);
- // Parts are oldest first, and the usual descending order is that of time.
- for (LookupSide.Part part : (distance != null && distance.descending()) ? parts.reversed() : parts) {
+        FirstPairs firstPairs = limit == null ? null : new FirstPairs(limit, left.rows, failures);
+        NearestSearch.Distance distance = limit == null ? null : limit.distance();
+        NearestSearch search =
+                limit == null || distance == null ? null : new NearestSearch(distance, limit.count(), left);
+        // Parts are oldest first, and the usual descending order is that of time.
+        for (LookupSide.Part part : (distance != null && distance.descending()) ? parts.reversed() : parts) {
             if (type == JoinType.SEMI || type == JoinType.ANTI) {
                 int[] unmatchedRows = left.selectRows(row -> matchTimes[row] == Timestamps.END);
                 matcher.findMatches(left, unmatchedRows, part.chunk(), part.range(), matchTimes, false);
             } else if (part.range().canOverlap(left, part.chunk())) {
-                findPairs(left, part, search, matchTimes, firstPairs == null ? (pairs, _) -> output.accept(pairs) : firstPairs::addPairs);
+                findPairs(
+                        left,
+                        part,
+                        search,
+                        matchTimes,
+                        firstPairs == null ? (pairs, _) -> output.accept(pairs) : firstPairs::addPairs);
             }
         }
         if (firstPairs != null) {
@@ -90,7 +96,12 @@ final class LookupMatcher {
     }
 
     /** Passes combined rows and the indexes of their left rows to {@code sink}, and records them in {@code matchTimes}. */
-    private void findPairs(Chunk left, LookupSide.Part part, @Nullable NearestSearch search, long[] matchTimes, BiConsumer<Batch, int[]> sink) {
+    private void findPairs(
+            Chunk left,
+            LookupSide.Part part,
+            @Nullable NearestSearch search,
+            long[] matchTimes,
+            BiConsumer<Batch, int[]> sink) {
         Batch stored = part.chunk().rows;
         Batch right = new Batch(
                 stored.rowCount(),
@@ -103,7 +114,8 @@ final class LookupMatcher {
             }
             sink.accept(combined, pairs.leftRows());
         };
-        if (search != null) { search.findPairs(matcher, part, consumer);
+        if (search != null) {
+            search.findPairs(matcher, part, consumer);
         } else {
             matcher.findPairs(left, part.chunk(), part.range(), consumer);
         }

@@ -1,7 +1,7 @@
 package org.australis.engine.join;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.australis.engine.expression.RowPairs;
 import org.australis.engine.plan.PairLimit;
@@ -55,7 +55,9 @@ final class NearestSearch {
                 cursors.add(cursor);
             }
         }
-        for (int limit = pairLimit; !cursors.isEmpty(); limit = Math.min(2 * limit, ChunkMatcher.MAX_ROUND_CANDIDATE_COUNT)) {
+        for (int limit = pairLimit;
+                !cursors.isEmpty();
+                limit = Math.min(2 * limit, ChunkMatcher.MAX_ROUND_CANDIDATE_COUNT)) {
             int candidateCount = limit;
             ValueIndex index = right.chunk().getValueIndex(distance.right());
             cursors.removeIf(cursor -> !cursor.addCandidates(probe, index, candidateCount));
@@ -75,7 +77,8 @@ final class NearestSearch {
         cursor.missingPairCount = 0;
         // A cursor skips the rest of the bucket, so it visits about bucket size / (to - from) rows for each candidate.
         long surplus = ((long) to - from) / pairLimit;
-        if (surplus <= MAX_UNSORTED_CANDIDATE_COUNT || !Double.isFinite(origin)
+        if (surplus <= MAX_UNSORTED_CANDIDATE_COUNT
+                || !Double.isFinite(origin)
                 || surplus * (to - from) * Probe.MAX_UNINDEXED_CANDIDATE_COUNT < bucketEnd - bucketStart) {
             probe.addCandidates(row, from, to);
             return false;
@@ -93,7 +96,9 @@ final class NearestSearch {
         cursor.below = index.findPosition(cursor.origin, bucketStart, cursor.regularEnd);
         cursor.above = cursor.below;
         ValueBand band = probe.band;
-        if (band != null && band.columns().left().equals(distance.left()) && band.columns().right().equals(distance.right())) {
+        if (band != null
+                && band.columns().left().equals(distance.left())
+                && band.columns().right().equals(distance.right())) {
             cursor.limitDistance(band.getRadius());
         }
         for (int position = cursor.regularEnd; position < bucketEnd; position++) {
@@ -154,7 +159,8 @@ final class NearestSearch {
                 if (!hasBelow && !hasAbove) {
                     return false;
                 }
-                boolean isBelowNearer = hasBelow && (!hasAbove || origin - index.values[below - 1] < index.values[above] - origin);
+                boolean isBelowNearer =
+                        hasBelow && (!hasAbove || origin - index.values[below - 1] < index.values[above] - origin);
                 addedCount += probe.addIfWithin(row, index.rows[isBelowNearer ? --below : above++], from, to) ? 1 : 0;
             }
             return true;

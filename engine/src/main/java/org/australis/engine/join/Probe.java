@@ -21,7 +21,7 @@ final class Probe {
     private final IntConsumer bufferConsumer;
     private @Nullable ValueIndex bandIndex;
     private int bufferedCount;
-private long testedCount;
+    private long testedCount;
 
     /**
      * Creates a pass. In {@code range}, {@code band} and {@code buffer}, the left side is the probing one.
@@ -122,13 +122,13 @@ private long testedCount;
     }
 
     long getTestedCount() {
-return testedCount;
-}
+        return testedCount;
+    }
 
-void flushCandidates() {
+    void flushCandidates() {
         if (bufferedCount > 0) {
             bufferConsumer.accept(bufferedCount);
-testedCount += bufferedCount;
+            testedCount += bufferedCount;
             bufferedCount = 0;
         }
     }

@@ -1,6 +1,5 @@
 package org.australis.sql.bind;
 
-import java.util.Set;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
@@ -72,7 +72,9 @@ public final class ExpressionBinder {
 
     static String getFunctionName(SqlCall call) {
         // Calcite calls the TUMBLE of a GROUP BY $TUMBLE.
-return call.getKind() == SqlKind.TUMBLE ? "TUMBLE" : call.getOperator().getName().toUpperCase(Locale.ROOT);
+        return call.getKind() == SqlKind.TUMBLE
+                ? "TUMBLE"
+                : call.getOperator().getName().toUpperCase(Locale.ROOT);
     }
 
     static boolean isGroupingCall(SqlCall call) {
@@ -108,7 +110,9 @@ return call.getKind() == SqlKind.TUMBLE ? "TUMBLE" : call.getOperator().getName(
                                 unit.timeFrameName, unit.getStartUnit().name())
                         .toUpperCase(Locale.ROOT));
             case SqlCall call -> bindCall(call, position);
-            default -> throw position.createError("this kind of expression is not supported; use a column, a literal or a function call");
+            default ->
+                throw position.createError(
+                        "this kind of expression is not supported; use a column, a literal or a function call");
         };
         depth--;
         return expression;
@@ -176,16 +180,21 @@ return call.getKind() == SqlKind.TUMBLE ? "TUMBLE" : call.getOperator().getName(
                 || isGroupingCall(call)
                 || AggregateFunctions.isAggregate(name)) {
             if (aggregateBinder == null) {
-                throw position.createError("an aggregate or a window function is not allowed here; compute it in a subquery in FROM, or use" + " HAVING or QUALIFY");
+                throw position.createError(
+                        "an aggregate or a window function is not allowed here; compute it in a subquery in FROM, or use"
+                                + " HAVING or QUALIFY");
             }
             return aggregateBinder.apply(call);
         }
-        if (call.isA(SqlKind.QUERY) || call.isA(Set.of(SqlKind.EXISTS, SqlKind.SCALAR_QUERY, SqlKind.SOME, SqlKind.ALL))) {
+        if (call.isA(SqlKind.QUERY)
+                || call.isA(Set.of(SqlKind.EXISTS, SqlKind.SCALAR_QUERY, SqlKind.SOME, SqlKind.ALL))) {
             throw position.createError(
-                    "a subquery is supported only in FROM, and as an EXISTS, NOT EXISTS or IN conjunct of WHERE;" + " use LEFT JOIN LATERAL (... LIMIT 1) ON TRUE, and test or select its columns");
+                    "a subquery is supported only in FROM, and as an EXISTS, NOT EXISTS or IN conjunct of WHERE;"
+                            + " use LEFT JOIN LATERAL (... LIMIT 1) ON TRUE, and test or select its columns");
         }
         if (call.getFunctionQuantifier() != null) {
-            throw position.createError("DISTINCT and ALL are not supported in a call of " + name + "; remove the keyword");
+            throw position.createError(
+                    "DISTINCT and ALL are not supported in a call of " + name + "; remove the keyword");
         }
         return switch (call.getKind()) {
             case CAST, SAFE_CAST -> bindCast(call, position);

@@ -37,7 +37,9 @@ final class FromBinder {
     FromItem bindFromClause(SqlSelect select) {
         SqlNode from = select.getFrom();
         if (from == null) {
-            throw tree.createError(select, "a SELECT needs a FROM clause; select from a table, or load constants into a REFERENCE TABLE");
+            throw tree.createError(
+                    select,
+                    "a SELECT needs a FROM clause; select from a table, or load constants into a REFERENCE TABLE");
         }
         return bindItem(from);
     }

@@ -41,7 +41,8 @@ final class LiteralBinder {
             return Literals.NULL;
         }
         if (node.getTypeName() != SqlTypeName.BOOLEAN) {
-            throw AustralisException.invalid("this kind of literal is not supported; use a number, text, TIMESTAMP or INTERVAL");
+            throw AustralisException.invalid(
+                    "this kind of literal is not supported; use a number, text, TIMESTAMP or INTERVAL");
         }
         if (node.getValue() == null) {
             return Types.castValue(Literals.NULL, DataType.BOOLEAN);

@@ -53,7 +53,9 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
                         call.operand(1),
                         call.getOperator().getName() + " would keep every row of the stream; use UNION ALL, or"
                                 + " [NOT] EXISTS with a time bound");
-            default -> throw tree.createError(node, node.getKind() + " is not supported as a query; " + suggestRewrite(node.getKind()));
+            default ->
+                throw tree.createError(
+                        node, node.getKind() + " is not supported as a query; " + suggestRewrite(node.getKind()));
         };
     }
 
@@ -86,23 +88,25 @@ record QueryBinder(NameResolver resolver, SyntaxTree tree, Map<String, Supplier<
     }
 
     private static String suggestRewrite(SqlKind kind) {
- return switch (kind) {
- case VALUES -> "load the rows into a REFERENCE TABLE";
- 
- case PIVOT -> "use one aggregate with FILTER (WHERE ...) for each column";
- case UNPIVOT -> "use UNION ALL with one SELECT for each column";
- case UNNEST -> "join the rows before they are aggregated";
- case TABLESAMPLE -> "filter on a column, as in WHERE MOD(id, 10) = 0";
- default -> "use SELECT";
- };
- }
+        return switch (kind) {
+            case VALUES -> "load the rows into a REFERENCE TABLE";
 
- private BoundQuery bindWith(SqlWith with) {
+            case PIVOT -> "use one aggregate with FILTER (WHERE ...) for each column";
+            case UNPIVOT -> "use UNION ALL with one SELECT for each column";
+            case UNNEST -> "join the rows before they are aggregated";
+            case TABLESAMPLE -> "filter on a column, as in WHERE MOD(id, 10) = 0";
+            default -> "use SELECT";
+        };
+    }
+
+    private BoundQuery bindWith(SqlWith with) {
         QueryBinder binder = this;
         for (SqlNode node : with.withList) {
             SqlWithItem item = (SqlWithItem) node;
             if (item.recursive.booleanValue()) {
-                throw tree.createError(item.name, "WITH RECURSIVE is not supported; use CLUSTER for transitive links, or THROTTLE for a hold-off");
+                throw tree.createError(
+                        item.name,
+                        "WITH RECURSIVE is not supported; use CLUSTER for transitive links, or THROTTLE for a hold-off");
             }
             QueryBinder itemBinder = binder;
             Map<String, Supplier<BoundQuery>> tables = new HashMap<>(binder.commonTables);

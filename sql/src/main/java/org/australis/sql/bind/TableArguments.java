@@ -93,7 +93,12 @@ final class TableArguments {
             parameter = assignment.<SqlIdentifier>operand(1).getSimple().toUpperCase(Locale.ROOT);
         }
         if (!parameters.contains(parameter) || arguments.put(parameter, unwrapPartitioning(value)) != null) {
-            throw tree.createError(operand, "unexpected argument; " + name + " takes " + String.join(", ", parameters) + (parameters.contains("SIZE") ? "; for a window offset, shift the time column in a subquery" : ""));
+            throw tree.createError(
+                    operand,
+                    "unexpected argument; " + name + " takes " + String.join(", ", parameters)
+                            + (parameters.contains("SIZE")
+                                    ? "; for a window offset, shift the time column in a subquery"
+                                    : ""));
         }
     }
 

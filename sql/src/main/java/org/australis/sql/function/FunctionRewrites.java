@@ -1,6 +1,5 @@
 package org.australis.sql.function;
 
-
 /** Replacements for the functions of other dialects. */
 final class FunctionRewrites {
     private FunctionRewrites() {}
@@ -11,7 +10,8 @@ final class FunctionRewrites {
             case "TUMBLE", "HOP", "SESSION", "CUMULATE" -> "use FROM TABLE(" + name + "(TABLE t, DESCRIPTOR(ts), ...))";
             case "TUMBLE_START", "TUMBLE_END", "HOP_START", "HOP_END", "SESSION_START", "SESSION_END" ->
                 "use window_start and window_end of a window table function";
-            case "MEDIAN", "PERCENTILE_CONT", "PERCENTILE_DISC" -> "use ROW_NUMBER() and COUNT(*) OVER a window, with QUALIFY";
+            case "MEDIAN", "PERCENTILE_CONT", "PERCENTILE_DISC" ->
+                "use ROW_NUMBER() and COUNT(*) OVER a window, with QUALIFY";
             case "LISTAGG", "STRING_AGG", "GROUP_CONCAT", "COLLECT" -> "use ARRAY_AGG";
             case "APPROX_COUNT_DISTINCT" -> "use COUNT(DISTINCT x)";
             case "COUNT_IF", "BOOL_AND", "BOOL_OR", "EVERY" -> "use COUNT(*) FILTER (WHERE ...)";

@@ -58,7 +58,8 @@ public final class FunctionTable {
             throw AustralisException.invalid(name + " is a window function; add OVER (PARTITION BY ... ORDER BY ...)");
         }
         if (!INSTANCE.definitions.containsKey(name)) {
-            throw AustralisException.invalid("function or operator " + name + " is unknown or not supported; " + FunctionRewrites.suggestRewrite(name));
+            throw AustralisException.invalid("function or operator " + name + " is unknown or not supported; "
+                    + FunctionRewrites.suggestRewrite(name));
         }
         return name;
     }
@@ -66,7 +67,8 @@ public final class FunctionTable {
     public static void refuseNondeterministicName(String name) {
         if (NONDETERMINISTIC_NAMES.contains(name)) {
             throw AustralisException.invalid(
-                    name + " is nondeterministic, but a query's output must depend only on its input; use the time column or another column of the row");
+                    name
+                            + " is nondeterministic, but a query's output must depend only on its input; use the time column or another column of the row");
         }
     }
 

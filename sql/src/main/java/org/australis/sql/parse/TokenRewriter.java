@@ -102,10 +102,12 @@ final class TokenRewriter {
 
     private void rewriteWord(Token token) {
         if (token.matches("MATCH_RECOGNIZE") && cursor.peekToken().matches("(")) {
- throw token.position().createError("MATCH_RECOGNIZE is not supported; use LAG, a self-join with a time bound, or SESSION");
- }
- boolean precedesJoin = cursor.peekToken().matches("JOIN");
-if (!previousWord.equals(".") && !previousWord.equals("AS")) {
+            throw token.position()
+                    .createError(
+                            "MATCH_RECOGNIZE is not supported; use LAG, a self-join with a time bound, or SESSION");
+        }
+        boolean precedesJoin = cursor.peekToken().matches("JOIN");
+        if (!previousWord.equals(".") && !previousWord.equals("AS")) {
             if (token.matches("ASOF") && (precedesJoin || cursor.peekToken().matches("LEFT"))) {
                 throw token.position()
                         .createError(

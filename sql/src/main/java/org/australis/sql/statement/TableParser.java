@@ -76,9 +76,13 @@ final class TableParser {
         cursor.expectToken("(");
         do {
             if (cursor.peekToken().matches("WATERMARK") && cursor.peekToken(1).matches("FOR")) {
- throw cursor.peekToken().position().createError("WATERMARK is not supported, because sources set the boundaries; use WITH (time_column = '...')" + " and 'ingest --max-disorder'");
- }
- if (keyClause.acceptTableConstraint(cursor)) {
+                throw cursor.peekToken()
+                        .position()
+                        .createError(
+                                "WATERMARK is not supported, because sources set the boundaries; use WITH (time_column = '...')"
+                                        + " and 'ingest --max-disorder'");
+            }
+            if (keyClause.acceptTableConstraint(cursor)) {
                 continue;
             }
             Token name = cursor.readIdentifier("a column name");
