@@ -80,7 +80,7 @@ compiler generates the plain variant of each.
   4 MiB young generation gave 9.3, 8.7 and 7.9. Neither is a gain, so neither is kept. Removing the copy needs a selection
   vector in `Batch`, which every operator would have to read. The copy now goes to reused arrays if no consumer retains it.
 - A selective filter costs 0.4 to 1.1 ns per row, or 7 to 20 GB/s of one column. SIMD or one scan of `snr` for all queries
-  would be the next step. Neither was tried.
+  would be the next step. `operator-tuning.md` later shared the scan, and removed the copy before an aggregation.
 
 ## All 200 queries
 

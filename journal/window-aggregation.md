@@ -90,6 +90,8 @@ These showed no gain above the noise, and were not kept:
   175), because a sparse slot array misses the cache as a hash table does.
 - Deferring from 128 groups instead of 1,024, or up to 256 bytes per group instead of 64.
 
+`operator-tuning.md` has the later changes, which remove the filter's copy.
+
 Not tried: interleaving a group's accumulators in one array, and testing the top-N threshold before the filter's copy.
 `beam_health` gained least. Its regional tables fit the cache, so its time is the filter's copy and the exact sums.
 
