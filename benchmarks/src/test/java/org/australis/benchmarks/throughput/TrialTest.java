@@ -8,7 +8,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TrialTest {
-    private static final Trial.Settings SMALLEST = new Trial.Settings(0, 0, 0.02, false, List.of("-Xms256m", "-Xmn64m", "-XX:-AlwaysPreTouch", "-XX:-UseTransparentHugePages", "-XX:TieredStopAtLevel=1"));
+    private static final Trial.Settings SMALLEST = new Trial.Settings(
+            0,
+            0,
+            0.02,
+            false,
+            List.of(
+                    "-Xms256m",
+                    "-Xmn64m",
+                    "-XX:-AlwaysPreTouch",
+                    "-XX:-UseTransparentHugePages",
+                    "-XX:TieredStopAtLevel=1"));
 
     @ParameterizedTest
     @CsvSource({"FLINK, A", "JET, q8", "LOOP, E"})

@@ -14,8 +14,10 @@ public final class NumberParser {
     /** What {@link #parseDigits} returns for any other text. */
     static final long NOT_DIGITS = -1;
 
-    /** Up to this many digits, and the powers of ten up to this exponent, are exact as a double. */
-    private static final int MAX_EXACT_DIGIT_COUNT = 15;
+    /** This many digits fit a long, and the powers of ten up to this exponent are exact as a double. */
+    private static final int MAX_EXACT_DIGIT_COUNT = 18;
+
+    private static final long MAX_EXACT_INTEGER = 1L << Double.PRECISION;
 
     private static final long[] POWERS_OF_TEN = IntStream.rangeClosed(0, MAX_EXACT_DIGIT_COUNT)
             .mapToLong(exponent -> Math.powExact(10L, exponent))
@@ -79,6 +81,9 @@ public final class NumberParser {
         int digitCount = length - start - (point < 0 ? 0 : 1);
         if (digitCount == 0 || digitCount > MAX_EXACT_DIGIT_COUNT) {
             return parseAnyDouble(text.toString());
+        }
+        if (digits > MAX_EXACT_INTEGER) {
+            return NumberInput.parseDouble(text.toString(), /* useFastParser= */ true);
         }
         // Both operands are exact, so the quotient is correctly rounded.
         double magnitude = (double) digits / (double) POWERS_OF_TEN[point < 0 ? 0 : length - point - 1];

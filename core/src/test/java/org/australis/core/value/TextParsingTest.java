@@ -65,4 +65,16 @@ class TextParsingTest {
     void ambiguousOrInvalidTimestampsAreRefused(String text) {
         assertThatThrownBy(() -> TimestampParser.parseTimestamp(text)).hasMessageContaining("is not a valid TIMESTAMP");
     }
+
+    @Test
+    void doublesOfEveryLengthAreCorrectlyRounded() {
+        Random random = new Random(1);
+        for (int count = 0; count < 100_000; count++) {
+            String digits = Long.toString(random.nextLong(Long.MAX_VALUE) >> random.nextInt(20));
+            String text = new StringBuilder(digits)
+                    .insert(random.nextInt(digits.length() + 1), '.')
+                    .toString();
+            assertThat(NumberParser.parseDouble(text)).as(text).isEqualTo(Double.parseDouble(text));
+        }
+    }
 }
