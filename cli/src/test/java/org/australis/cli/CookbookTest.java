@@ -87,7 +87,7 @@ class CookbookTest {
             two_site_coincidence ==> 12:00:10Z,500.0,10 12:00:20.030Z,300.0,10 12:00:30Z,68.0,5 12:00:50Z,500.0,10 13:10:00Z,500.0,10
             k_of_n_coincidence ==> 12:00:10Z,north,500.0,3
             cross_band_match ==> 12:00:10Z,north,500.0,4710 12:00:10.010Z,south,501.0,4700 12:00:10.020Z,east,499.0,4690
-            repeater_activity ==> 12:00:50Z,2,40 12:30:00Z,3,1750
+            repeater_activity ==> 12:00:50Z,2,40 12:30:00Z,3,1750 13:10:00Z,2,2400
             changing_catalogue ==> 12:00:30Z,north,pulsar-1 12:00:30.005Z,south,pulsar-1 13:10:00Z,north,repeater-1 13:10:00.010Z,south,repeater-1
             injection_audit ==> 1,north,0.9 2,south,
             """)
