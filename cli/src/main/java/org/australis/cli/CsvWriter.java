@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.australis.core.batch.Batch;
+import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,16 @@ final class CsvWriter implements Flushable {
             fields.add(Values.formatText(rows.getColumn(column), row, schema.getType(column)));
         }
         return fields;
+    }
+
+    void writeHeader(Schema schema) throws IOException {
+        writeRecord(schema.fields().stream().map(Field::name).toList());
+    }
+
+    void writeRows(Schema schema, Batch rows) throws IOException {
+        for (int row = 0; row < rows.rowCount(); row++) {
+            writeRecord(formatRow(schema, rows, row));
+        }
     }
 
     /** Writes a record. A field that would be a formula gets a leading apostrophe, so that it stays text. */

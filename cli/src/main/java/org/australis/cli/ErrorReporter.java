@@ -4,8 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.australis.core.AustralisException;
 import picocli.CommandLine;
 
@@ -35,6 +39,12 @@ public final class ErrorReporter implements CommandLine.IExecutionExceptionHandl
             case AustralisException _ -> String.valueOf(error.getMessage());
             case NoSuchFileException _ -> error.getMessage() + ": no such file or directory";
             case AccessDeniedException _ -> error.getMessage() + ": permission denied";
+            case KafkaException _ ->
+                "Kafka: "
+                        + Stream.iterate(error, Objects::nonNull, Throwable::getCause)
+                                .map(Throwable::getMessage)
+                                .filter(Objects::nonNull)
+                                .collect(Collectors.joining(": "));
             case IOException _ -> error.toString();
             default -> error + " (set AUSTRALIS_DEBUG=1 for the stack trace)";
         };

@@ -5,17 +5,21 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
+import org.australis.connectors.ingest.BoundaryOptions;
 import org.australis.connectors.ingest.Ingest;
 import org.australis.connectors.ingest.IngestOptions;
+import org.australis.connectors.ingest.StreamSelection;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.RejectionLog;
+import org.australis.connectors.kafka.KafkaInput;
+import org.australis.connectors.kafka.KafkaSettings;
+import org.australis.connectors.listen.SocketListener;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,11 +30,11 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** Sends files or standard input to a table. */
+/** Sends files, standard input, a socket or a Kafka topic to a table. */
 @Command(
         name = "ingest",
         sortOptions = false,
-        description = "Send CSV or JSON Lines to a table, and exit when every row is acknowledged.")
+        description = "Send files, a socket or a Kafka topic to a table, and exit when every row is acknowledged.")
 final class IngestCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -38,7 +42,10 @@ final class IngestCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "TABLE", description = "A table or a reference table.")
     String table = "";
 
-    @Parameters(index = "1..*", paramLabel = "FILE", description = "Files in any time order. Default: standard input.")
+    @Parameters(
+            index = "1..*",
+            paramLabel = "FILE",
+            description = "CSV, JSON Lines or Parquet, in any time order. Default: standard input.")
     List<Path> files = new ArrayList<>();
 
     @Option(
@@ -47,13 +54,31 @@ final class IngestCommand implements Callable<Integer> {
             description = "The stream of the rows. Repeat it to list every stream that the input covers.")
     List<String> streams = new ArrayList<>();
 
+    @Option(names = "--site", paramLabel = "NAME", description = "The input covers all streams of this site.")
+    List<String> sites = new ArrayList<>();
+
+    @Option(names = "--all-streams", description = "The input covers all streams of the table.")
+    boolean allStreams;
+
     @Option(
             names = "--max-disorder",
             paramLabel = "DURATION",
             converter = Converters.DurationConverter.class,
-            description =
-                    "How far a row of standard input or of a followed file may be behind an earlier one. Default: 1s.")
-    Duration maxDisorder = Duration.ofSeconds(1);
+            description = "How far a row of unbounded input may be behind an earlier one. Default: --max-lag, or"
+                    + " unlimited with --marker, or else 1s.")
+    @Nullable
+    Duration maxDisorder;
+
+    @Option(
+            names = "--max-lag",
+            paramLabel = "DURATION",
+            converter = Converters.DurationConverter.class,
+            description = "How far a row may be behind the UTC clock. The boundary then advances without rows.")
+    @Nullable
+    Duration maxLag;
+
+    @Option(names = "--resume", description = "Count and skip the rows of committed spans, instead of comparing them.")
+    boolean resume;
 
     @Option(names = "--pace", description = "Replay at event-time speed.")
     boolean pace;
@@ -78,7 +103,7 @@ final class IngestCommand implements Callable<Integer> {
     @Option(
             names = "--spool",
             paramLabel = "DIRECTORY",
-            description = "Where standard input and a followed file are kept until they are acknowledged, also across a"
+            description = "Where unbounded input is kept until it is acknowledged, also across a"
                     + " crash. Default: spool in the cluster directory.")
     @Nullable
     Path spoolDirectory;
@@ -86,33 +111,21 @@ final class IngestCommand implements Callable<Integer> {
     @Option(names = "--no-spool", description = "Neither write a spool directory nor read one.")
     boolean noSpool;
 
-    @Option(
-            names = "--delimiter",
-            paramLabel = "CHARACTER|tab|whitespace",
-            description = "Default: that of the header.")
-    @Nullable
-    String delimiter;
+    @Mixin
+    LayoutOptions layout = new LayoutOptions();
 
-    @Option(
-            names = "--columns",
-            paramLabel = "a,_,b",
-            description = "Field names for a file with no header. _ skips a field.")
-    @Nullable
-    String columns;
+    @Mixin
+    ListenOptions listen = new ListenOptions();
 
-    @Option(names = "--null", paramLabel = "TEXT", description = "The null marker. An empty field is always NULL.")
-    @Nullable
-    String nullMarker;
+    @Mixin
+    KafkaOptions kafka = new KafkaOptions();
 
-    @Option(names = "--comment", paramLabel = "TEXT", description = "The prefix of comment lines.")
+    @Option(names = "--group", paramLabel = "NAME", description = "The Kafka consumer group that stores the offsets.")
     @Nullable
-    String commentPrefix;
+    String group;
 
-    @Option(
-            names = "--set",
-            paramLabel = "COLUMN=EXPRESSION",
-            description = "Compute a column by SQL over the fields, as text, and filename.")
-    List<String> assignments = new ArrayList<>();
+    @Option(names = "--exit-at-end", description = "Read only the records that the topic has now, and exit.")
+    boolean exitAtEnd;
 
     @Mixin
     RejectionOptions rejectionOptions = new RejectionOptions();
@@ -123,45 +136,89 @@ final class IngestCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         List<Path> paths = files.isEmpty() ? List.of(InputFiles.STANDARD_INPUT) : files;
-        boolean readsStandardInput = paths.contains(InputFiles.STANDARD_INPUT);
-        requireUsage(
-                paths.size() == 1 || !(follow || readsStandardInput), "--follow and standard input take no other file");
-        requireUsage(!(follow && close), "--follow never reaches the end at which --close applies");
-        requireUsage(until == Timestamps.BEGINNING || !(follow || close), "--until excludes --follow and --close");
-        requireUsage(!noSpool || spoolDirectory == null, "--spool and --no-spool exclude each other");
-        requireUsage(speed == null || (speed > 0 && Double.isFinite(speed)), "--speed must be a positive number");
-        List<Input> inputs = follow && !readsStandardInput
+        validateOptions(paths);
+        PrintWriter messages = spec.commandLine().getErr();
+        IngestOptions options = createOptions(paths);
+        KafkaInput topic = kafka.topic == null ? null : createKafkaInput(kafka.topic, options, messages);
+        List<Input> inputs = follow && !paths.contains(InputFiles.STANDARD_INPUT)
                 ? List.of(Input.fromGrowingFile(paths.getFirst()))
                 : InputFiles.createInputs(paths);
-        IngestOptions options = new IngestOptions(
-                collectLayoutOptions(),
-                streams,
-                follow || readsStandardInput,
-                maxDisorder.toNanos(),
-                Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
-                close ? Timestamps.END : until,
-                noSpool ? null : Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")));
-        PrintWriter messages = spec.commandLine().getErr();
         try (AustralisClient client = cluster.connect("source");
                 RejectionLog rejections = rejectionOptions.openLog(paths, messages)) {
             Ingest ingest = new Ingest(client, table.toLowerCase(Locale.ROOT), options, messages::println);
             requireUsage(
-                    !ingest.isReferenceTable() || (streams.isEmpty() && !follow),
+                    !ingest.isReferenceTable() || (options.streams().isEmpty() && !isEndless() && topic == null),
                     "'" + table
-                            + "' is a reference table, which is loaded once and takes neither --stream nor --follow");
-            ingest.sendInputs(inputs, rejections);
+                            + "' is a reference table, which is loaded once and takes neither --stream nor --follow,"
+                            + " --listen or --topic");
+            if (topic != null) {
+                ingest.sendFeed(topic, rejections);
+            } else if (listen.address != null) {
+                try (SocketListener listener = listen.bindListener(messages::println)) {
+                    ingest.sendInputs(List.of(listener.toInput()), rejections);
+                }
+            } else {
+                ingest.sendInputs(inputs, rejections);
+            }
         }
         return 0;
     }
 
-    private Map<String, String> collectLayoutOptions() {
-        Map<String, String> options = new HashMap<>();
-        options.computeIfAbsent("delimiter", _ -> delimiter);
-        options.computeIfAbsent("columns", _ -> columns);
-        options.computeIfAbsent("null", _ -> nullMarker);
-        options.computeIfAbsent("comment", _ -> commentPrefix);
-        options.computeIfAbsent("set", _ -> assignments.isEmpty() ? null : String.join("; ", assignments));
-        return options;
+    private boolean isEndless() {
+        return follow || listen.address != null || (kafka.topic != null && !exitAtEnd);
+    }
+
+    private void validateOptions(List<Path> paths) {
+        requireUsage(
+                Stream.of(follow || !files.isEmpty(), listen.address != null, kafka.topic != null)
+                                .filter(isGiven -> isGiven)
+                                .count()
+                        <= 1,
+                "files, --listen and --topic exclude each other");
+        requireUsage(
+                paths.size() == 1 || !(follow || paths.contains(InputFiles.STANDARD_INPUT)),
+                "--follow and standard input take no other file");
+        requireUsage(
+                !(isEndless() && close),
+                "--follow, --listen or --topic never reaches the end at which --close applies");
+        requireUsage(
+                until == Timestamps.BEGINNING || !(isEndless() || close),
+                "--until excludes --close and input that never ends");
+        requireUsage(!noSpool || spoolDirectory == null, "--spool and --no-spool exclude each other");
+        requireUsage(speed == null || (speed > 0 && Double.isFinite(speed)), "--speed must be a positive number");
+        requireUsage(
+                listen.senderCount >= 1
+                        && listen.senderCount <= (kafka.topic == null ? ListenOptions.MAX_SENDER_COUNT : 1),
+                "--senders must be from 1 to " + ListenOptions.MAX_SENDER_COUNT + ", and 1 with --topic");
+        requireUsage(
+                kafka.topic != null
+                        || (kafka.brokers == null && kafka.configFile == null && group == null && !exitAtEnd),
+                "--brokers, --kafka-config, --group and --exit-at-end need --topic");
+    }
+
+    private IngestOptions createOptions(List<Path> paths) {
+        IngestOptions.Mode mode = follow || paths.contains(InputFiles.STANDARD_INPUT)
+                ? IngestOptions.Mode.REPEATABLE
+                : IngestOptions.Mode.FILES;
+        return new IngestOptions(
+                layout.collectLayoutOptions(),
+                new StreamSelection(streams, sites, allStreams),
+                listen.address != null ? IngestOptions.Mode.UNREPEATABLE : mode,
+                new BoundaryOptions(maxDisorder, maxLag, listen.senderCount),
+                Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
+                close ? Timestamps.END : until,
+                resume,
+                noSpool || kafka.topic != null
+                        ? null
+                        : Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")));
+    }
+
+    private KafkaInput createKafkaInput(String topic, IngestOptions options, PrintWriter messages) throws IOException {
+        KafkaSettings settings = kafka.loadSettings();
+        String groupId = settings.selectValue(group, "group.id");
+        requireUsage(groupId != null, "--topic needs --group, a consumer group that nothing else uses for this topic");
+        return new KafkaInput(
+                settings, topic, Objects.requireNonNull(groupId), exitAtEnd, options.boundaries(), messages::println);
     }
 
     private void requireUsage(boolean condition, String message) {

@@ -20,6 +20,8 @@ public final class Main {
             SqlCommand.class,
             IngestCommand.class,
             SubscribeCommand.class,
+            ExportCommand.class,
+            PublishCommand.class,
             StatusCommand.class,
             TokenCommand.class,
             InitCommand.class,

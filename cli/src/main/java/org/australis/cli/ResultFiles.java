@@ -15,7 +15,6 @@ import java.util.function.Consumer;
 import org.australis.connectors.run.LocalScript;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,7 @@ final class ResultFiles implements Closeable {
             Writer output = Files.newBufferedWriter(file);
             CsvWriter csv = new CsvWriter(output);
             results.add(new Result(query.name(), file, output, csv));
-            csv.writeRecord(schema.fields().stream().map(Field::name).toList());
+            csv.writeHeader(schema);
             return rows -> writeRows(csv, schema, rows);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
@@ -97,9 +96,7 @@ final class ResultFiles implements Closeable {
 
     private static void writeRows(CsvWriter csv, Schema schema, Batch rows) {
         try {
-            for (int row = 0; row < rows.rowCount(); row++) {
-                csv.writeRecord(CsvWriter.formatRow(schema, rows, row));
-            }
+            csv.writeRows(schema, rows);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write a result", exception);
         }

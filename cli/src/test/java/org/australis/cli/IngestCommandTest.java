@@ -2,56 +2,24 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.server.NodeServer;
-import org.australis.testkit.LoopbackPorts;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-/** The ingest command, against a node in this JVM. Each test has its own table. */
+/** The ingest command on files and standard input. */
 @Timeout(120)
-class IngestCommandTest {
-    @TempDir
-    static Path directory;
-
-    private static NodeServer node;
-
-    @BeforeAll
-    static void startNode() throws IOException {
-        runCommand(
-                        "init",
-                        "--nodes-per-region",
-                        1,
-                        "--first-port",
-                        LoopbackPorts.findFreePorts(2).getFirst())
-                .assertSuccess();
-        node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
-    }
-
-    @AfterAll
-    static void stopNode() {
-        node.close();
-    }
-
+class IngestCommandTest extends SingleNodeFixture {
     @Test
     void laterFilesContinueTheStreamsAndRepeatedFilesChangeNothing() throws IOException {
         createTable("continued", 1, 2);
@@ -199,48 +167,5 @@ class IngestCommandTest {
                 .contains("3 unsent rows");
         assertThat(directory.resolve("spool").resolve(table)).isEmptyDirectory();
         return readRecord(table);
-    }
-
-    /** Stream N has site 10 + N. */
-    private static void createTable(String name, int... streams) {
-        String sql = "CREATE TABLE " + name + " (ts TIMESTAMP(6), id INT NOT NULL, site INT NOT NULL, n INT)"
-                + " WITH (stream_column = 'id', site_column = 'site');"
-                + Arrays.stream(streams)
-                        .mapToObj(
-                                id -> "CREATE STREAM '" + id + "' INTO " + name + " WITH (site = '" + (10 + id) + "');")
-                        .collect(Collectors.joining())
-                + "CREATE QUERY " + name + "_rows WITH (replicas = 1) AS SELECT id, site, n FROM " + name;
-        runCommand("sql", "-e", sql).assertSuccess();
-    }
-
-    private static String readRecord(String table) {
-        CommandResult result = runCommand("subscribe", table + "_rows", "--stable-only", "--format", "csv");
-        return result.assertSuccess().output().lines().skip(1).collect(Collectors.joining(" "));
-    }
-
-    /** Each row is "second,id,n". */
-    private static String formatRows(String... rows) {
-        return Arrays.stream(rows)
-                .map(row -> "2027-01-01 00:00:0" + row + "\n")
-                .collect(Collectors.joining("", "ts,id,n\n", ""));
-    }
-
-    private static Path writeFile(String... rows) throws IOException {
-        return Files.writeString(Files.createTempFile(directory, "input", ".csv"), formatRows(rows));
-    }
-
-    private static CommandResult runWithInput(String text, Object... arguments) {
-        InputStream standardInput = System.in;
-        System.setIn(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
-        try {
-            return runCommand(arguments);
-        } finally {
-            System.setIn(standardInput);
-        }
-    }
-
-    private static CommandResult runCommand(Object... arguments) {
-        return CommandResult.runCommand(Stream.concat(Arrays.stream(arguments), Stream.of("--cluster", directory))
-                .toArray());
     }
 }

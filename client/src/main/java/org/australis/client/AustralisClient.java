@@ -4,6 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;
@@ -159,9 +160,18 @@ public final class AustralisClient implements AutoCloseable {
 
     /** Subscribes with a blocking iterator. The subscription pauses while the caller does not read. */
     public Subscriber subscribe(String query, long from) {
+        return openSubscriber(query, from, UnaryOperator.identity());
+    }
+
+    /** Like {@link #subscribe(String, long)}, but reads only the replica on {@code node}, and stalls without it. */
+    public Subscriber subscribeToReplica(String query, long from, String node) {
+        return openSubscriber(query, from, _ -> List.of(node));
+    }
+
+    private Subscriber openSubscriber(String query, long from, UnaryOperator<List<String>> replicaSelector) {
         Subscriber subscriber = new Subscriber(loop, openResources::remove);
         openResources.put(subscriber, subscriber::close);
-        subscriber.start(endpoint, query, from);
+        subscriber.start(endpoint, query, from, replicaSelector);
         return subscriber;
     }
 

@@ -2,8 +2,10 @@ package org.australis.client;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;
@@ -94,8 +96,8 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         subscription.close();
     }
 
-    void start(Endpoint endpoint, String queryName, long from) {
-        subscription.start(endpoint, queryName, from, new QueueingListener());
+    void start(Endpoint endpoint, String queryName, long from, UnaryOperator<List<String>> replicaSelector) {
+        subscription.start(endpoint, queryName, from, new QueueingListener(replicaSelector));
     }
 
     private static long estimateBytes(QueryEvent event) {
@@ -108,6 +110,17 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     }
 
     private final class QueueingListener implements QueryListener {
+        private final UnaryOperator<List<String>> replicaSelector;
+
+        QueueingListener(UnaryOperator<List<String>> replicaSelector) {
+            this.replicaSelector = replicaSelector;
+        }
+
+        @Override
+        public List<String> selectReplicas(List<String> outputNodes) {
+            return replicaSelector.apply(outputNodes);
+        }
+
         @Override
         public void onStart(QueryDescription description) {
             synchronized (monitor) {

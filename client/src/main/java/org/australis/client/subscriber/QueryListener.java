@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.protocol.admin.AdminMethods;
 
@@ -9,6 +10,11 @@ public interface QueryListener {
     default void onStart(AdminMethods.QueryDescription query) {}
 
     void onEvent(QueryEvent event);
+
+    /** Returns those of the nodes with a replica of the output from which to read. */
+    default List<String> selectReplicas(List<String> outputNodes) {
+        return outputNodes;
+    }
 
     /** The subscription has ended for a reason that a retry cannot fix, such as an unknown or failed query. */
     void onFailure(AustralisException error);

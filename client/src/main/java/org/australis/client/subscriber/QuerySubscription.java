@@ -117,7 +117,7 @@ public final class QuerySubscription {
             listener.onStart(description);
         }
         if (receiver != null) {
-            receiver.setReplicas(description.outputNodes());
+            receiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         }
         poll();
     }
@@ -149,7 +149,7 @@ public final class QuerySubscription {
             newReceiver.enableVersionMerging();
         }
         connectNanos = endpoint.monotonicNanos();
-        newReceiver.setReplicas(description.outputNodes());
+        newReceiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         return newReceiver;
     }
 

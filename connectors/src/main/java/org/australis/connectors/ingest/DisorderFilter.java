@@ -3,6 +3,8 @@ package org.australis.connectors.ingest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
@@ -12,26 +14,56 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 
 /**
- * Rejects the rows of unbounded input that are too far behind an earlier row. The outcome depends on the input alone, not
- * on timing, so a repeated ingest sends the same rows.
+ * Tracks the boundary of unbounded input, and rejects the rows behind it. Apart from {@link #advanceBoundary}, the outcome
+ * depends on the input alone, so a repeated ingest sends the same rows.
  */
-final class DisorderFilter {
+public final class DisorderFilter {
+    /** The origin of a boundary that follows the clock. */
+    public static final String CLOCK_ORIGIN = "--max-lag";
+
+    /** Bounds the memory while a sender is down. */
+    private static final int MAX_INCOMPLETE_MARKER_COUNT = 100_000;
+
     private final String timeColumn;
     private final long maxDisorderNanos;
+    private final int senderCount;
+    private final NavigableMap<Long, Integer> markerCounts = new TreeMap<>();
     private long latestTime = Timestamps.BEGINNING;
+    private long declaredBoundary = Timestamps.BEGINNING;
+    private String boundaryOrigin = "";
 
-    DisorderFilter(TableDefinition table, long maxDisorderNanos) {
+    /** {@code maxDisorderNanos} is {@code Timestamps.END} if rows do not advance the boundary. */
+    DisorderFilter(TableDefinition table, long maxDisorderNanos, int senderCount) {
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.maxDisorderNanos = maxDisorderNanos;
+        this.senderCount = senderCount;
     }
 
     /** Returns the time before which no more rows are accepted. */
-    long getBoundary() {
-        return Timestamps.subtract(latestTime, maxDisorderNanos);
+    public long getBoundary() {
+        return Math.max(declaredBoundary, Timestamps.subtract(latestTime, maxDisorderNanos));
+    }
+
+    public long getLatestTime() {
+        return latestTime;
+    }
+
+    /** Continues where another filter had this latest time. */
+    public void restoreLatestTime(long time) {
+        latestTime = time;
+    }
+
+    /** {@code origin} tells the user of a late row what has set the boundary. */
+    public void advanceBoundary(long boundary, String origin) {
+        if (boundary > declaredBoundary) {
+            declaredBoundary = boundary;
+            boundaryOrigin = origin;
+        }
     }
 
     /** Returns the accepted rows of a chunk, and passes on its bad and late rows in line order. */
-    Batch filterRows(RowChunk chunk, Consumer<Rejection> rejectionConsumer) {
+    public Batch filterRows(RowChunk chunk, Consumer<Rejection> rejectionConsumer) {
+        chunk.getMarker().ifPresent(this::addMarker);
         Batch rows = chunk.getRows();
         List<Rejection> rejections = new ArrayList<>(chunk.getRejections());
         int[] acceptedRows = new int[rows.rowCount()];
@@ -42,15 +74,29 @@ final class DisorderFilter {
                 acceptedRows[acceptedCount++] = row;
                 latestTime = Math.max(latestTime, time);
             } else {
-                rejections.add(chunk.createRejection(
-                        row,
-                        timeColumn,
-                        "the row is late: " + Timestamps.format(time) + " follows a row at "
-                                + Timestamps.format(latestTime) + ", but --max-disorder is "
-                                + Durations.formatDuration(maxDisorderNanos)));
+                rejections.add(chunk.createRejection(row, timeColumn, describeLateRow(time)));
             }
         }
         rejections.stream().sorted(Comparator.comparingLong(Rejection::line)).forEach(rejectionConsumer);
         return acceptedCount == rows.rowCount() ? rows : rows.gather(acceptedRows, acceptedCount);
+    }
+
+    private void addMarker(long time) {
+        if (markerCounts.merge(time, 1, Integer::sum) == senderCount) {
+            markerCounts.headMap(time, true).clear();
+            advanceBoundary(time == RowChunk.AFTER_LATEST_ROW ? Timestamps.add(latestTime, 1) : time, "a marker");
+        } else if (markerCounts.size() > MAX_INCOMPLETE_MARKER_COUNT) {
+            markerCounts.pollFirstEntry();
+        }
+    }
+
+    private String describeLateRow(long time) {
+        return "the row is late: " + Timestamps.format(time)
+                + (time < declaredBoundary
+                        ? " is before the boundary " + Timestamps.format(declaredBoundary) + ", which " + boundaryOrigin
+                                + " has set"
+                        : " follows a row at " + Timestamps.format(latestTime) + ", but --max-disorder is "
+                                + Durations.formatDuration(maxDisorderNanos)
+                                + "; for input in blocks, raise it to the block length or use --marker");
     }
 }

@@ -42,16 +42,24 @@ public final class Ingest {
 
     /** Returns when every row is acknowledged. Repeating a call with the same input changes nothing. */
     public void sendInputs(List<Input> inputs, RejectionLog rejections) throws InterruptedException {
-        InputLayout layout = InputLayout.fromOptions(target.getTable(), options.layoutOptions());
         if (target.getTable().reference()) {
-            loadReferenceTable(inputs, layout, rejections);
-        } else {
-            sendStreams(inputs, layout, rejections);
+            loadReferenceTable(inputs, createLayout(), rejections);
+            return;
         }
+        sendFeed(
+                (table, layout, streams) -> new ReaderFeed(
+                        new InputReader(table, layout, inputs, _ -> streams),
+                        options.isUnbounded() ? options.boundaries().createFilter(table, layout) : null,
+                        options.boundaries()),
+                rejections);
     }
 
     public boolean isReferenceTable() {
         return target.getTable().reference();
+    }
+
+    private InputLayout createLayout() {
+        return InputLayout.fromOptions(target.getTable(), options.layoutOptions());
     }
 
     private void loadReferenceTable(List<Input> inputs, InputLayout layout, RejectionLog rejections)
@@ -64,16 +72,17 @@ public final class Ingest {
         }
     }
 
-    private void sendStreams(List<Input> inputs, InputLayout layout, RejectionLog rejections)
-            throws InterruptedException {
+    /** Returns when the feed has ended and every row is acknowledged. */
+    public void sendFeed(RowFeed.Factory feeds, RejectionLog rejections) throws InterruptedException {
+        InputLayout layout = createLayout();
         List<StreamDescription> streams = target.selectStreams(options.streams());
         StreamAssigner assigner = target.createAssigner(streams);
         Path root = options.spoolRoot();
         String table = target.getTable().name();
         List<RunDirectory> earlierRuns = root == null ? List.of() : RunDirectory.listExisting(root, table);
-        RunDirectory directory = root != null && options.unbounded() ? RunDirectory.selectNew(root, table) : null;
+        RunDirectory directory = root != null && options.isUnbounded() ? RunDirectory.selectNew(root, table) : null;
         try (Source source = openSource(directory);
-                InputReader reader = new InputReader(target.getTable(), layout, inputs, _ -> assigner);
+                RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner);
                 IngestProgress progress = new IngestProgress(messages);
                 SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, progress, messages)) {
             StreamPump pump = new StreamPump(target, options, source, progress, recovery, directory);
@@ -81,12 +90,14 @@ public final class Ingest {
                 for (StreamDescription stream : streams) {
                     pump.addStream(stream);
                 }
-                long rowCount = pump.sendInput(reader, rejections);
+                long rowCount = pump.sendInput(feed, rejections);
                 messages.accept("acknowledged " + rowCount + " rows; "
                         + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + pump.getStreamCount()
-                        + " of the table's " + target.getStreamCount() + " streams");
+                        + " of the table's " + target.getStreamCount() + " streams" + progress.describeSkippedRows());
             } catch (AustralisException exception) {
-                if (directory != null && INPUT_ERROR_CODES.contains(exception.code())) {
+                if (directory != null && options.mode() == IngestOptions.Mode.UNREPEATABLE && !progress.hasFailure()) {
+                    source.sync();
+                } else if (directory != null && INPUT_ERROR_CODES.contains(exception.code())) {
                     discardUnsentRows(source, progress, directory);
                 }
                 throw exception;

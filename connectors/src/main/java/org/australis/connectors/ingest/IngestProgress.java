@@ -18,6 +18,7 @@ final class IngestProgress implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("ingest-progress").factory());
     private long readRowCount;
+    private long skippedRowCount;
     private long sentRowCount;
     private long acknowledgedRowCount;
     private long unacknowledgedSegmentCount;
@@ -37,6 +38,14 @@ final class IngestProgress implements AutoCloseable {
         readRowCount += rowCount;
     }
 
+    synchronized void addSkippedRows(int rowCount) {
+        skippedRowCount += rowCount;
+    }
+
+    synchronized String describeSkippedRows() {
+        return skippedRowCount == 0 ? "" : "; --resume skipped " + skippedRowCount + " rows of committed spans";
+    }
+
     synchronized void addSegment(int rowCount, long to, CompletableFuture<Void> acknowledgement) {
         sentRowCount += rowCount;
         boundary = to;
@@ -51,7 +60,7 @@ final class IngestProgress implements AutoCloseable {
         if (firstFailure != null) {
             String advice = firstFailure.code() == AustralisException.Code.CONFLICT
                     ? ". Committed spans cannot change: input must repeat them exactly, or begin after them."
-                            + " Pass files that overlap in time to one command"
+                            + " Pass files that overlap in time to one command, or skip those spans with --resume"
                     : "";
             throw new AustralisException(firstFailure.code(), firstFailure.getMessage() + advice, firstFailure);
         }
@@ -103,7 +112,7 @@ final class IngestProgress implements AutoCloseable {
     private synchronized String formatReport() {
         long waitNanos = unacknowledgedSegmentCount == 0 ? 0 : System.nanoTime() - waitStartNanos;
         return "rows read " + readRowCount + ", sent " + sentRowCount + ", acknowledged " + acknowledgedRowCount
-                + "; boundary " + Timestamps.format(boundary)
+                + "; boundary " + Timestamps.format(boundary) + describeSkippedRows()
                 + (waitNanos < REPORT_INTERVAL_NANOS
                         ? ""
                         : "; no acknowledgement for " + waitNanos / Timestamps.SECOND + " s, retrying");

@@ -82,6 +82,10 @@ final class IngestTarget {
         return groups;
     }
 
+    List<StreamDescription> selectStreams(StreamSelection selection) {
+        return selectStreams(selection.listNames(description.streams()));
+    }
+
     /** Returns the named streams. Without names, it returns the table's only stream, or none if the rows must tell. */
     List<StreamDescription> selectStreams(List<String> names) {
         if (streamsByValue.isEmpty()) {

@@ -78,6 +78,17 @@ final class SegmentCutter {
                 : Values.readObject(rows.getColumn(column), row, table.schema().getType(column));
     }
 
+    /** Returns false if the stream of a row is not added. */
+    boolean hasStream(Batch rows, int row) {
+        return cursorsByValue.containsKey(readStreamValue(rows, row));
+    }
+
+    /** Returns whether a row is in a span that its stream had committed when it was added. */
+    boolean isCommitted(Batch rows, int row) {
+        return rows.times()[row]
+                < Objects.requireNonNull(cursorsByValue.get(readStreamValue(rows, row))).committedFrontier;
+    }
+
     /** Announces a row that a later segment will hold. Returns false, and does nothing, if its stream is not added. */
     boolean announceRow(Batch rows, int row) {
         Cursor cursor = cursorsByValue.get(readStreamValue(rows, row));

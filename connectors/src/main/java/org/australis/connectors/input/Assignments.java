@@ -1,47 +1,41 @@
 package org.australis.connectors.input;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.australis.core.batch.BatchBuilder;
-import org.australis.core.schema.DataType;
-import org.australis.core.schema.Field;
+import java.util.function.IntFunction;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.schema.PhysicalType;
 import org.australis.core.schema.Schema;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
 import org.australis.engine.Projection;
-import org.australis.engine.plan.Expression;
-import org.australis.sql.QueryPlanner;
 import org.jspecify.annotations.Nullable;
 
 /** The compiled {@code set} option. Its expressions read the fields, as text, and {@code filename}. Thread-safe. */
 final class Assignments {
-    private static final String FILENAME = "filename";
-
-    private final Schema schema;
     private final int[] fieldIndexes;
     private final List<Integer> columnIndexes = new ArrayList<>();
     private final Projection projection;
     private final String filename;
 
-    Assignments(TableDefinition table, InputLayout layout, FieldNames names, String filename) {
+    Assignments(ConversionRules rules, FieldNames names, String filename) {
         this.filename = filename;
-        List<String> usedNames = names.listUsedFields(table, layout);
-        List<Field> fields = new ArrayList<>();
-        usedNames.forEach(name -> fields.add(createField(name)));
-        if (names.findIndex(FILENAME) < 0) {
-            fields.add(createField(FILENAME));
+        Schema tableSchema = rules.table().schema();
+        List<String> argumentNames = new ArrayList<>(names.listExpressionFields(rules.layout()));
+        if (names.findIndex(TextExpressions.FILENAME) < 0) {
+            argumentNames.addAll(
+                    new FieldNames(List.of(TextExpressions.FILENAME)).listExpressionFields(rules.layout()));
         }
-        schema = new Schema(fields);
-        fieldIndexes =
-                fields.stream().mapToInt(field -> names.findIndex(field.name())).toArray();
-        List<Expression> expressions = new ArrayList<>();
-        layout.assignments().forEach((column, text) -> {
-            int columnIndex = table.schema().indexOf(column);
-            columnIndexes.add(columnIndex);
-            expressions.add(QueryPlanner.compileExpression(
-                    text, schema, table.schema().getType(columnIndex).withNullable(true)));
+        Schema schema = TextExpressions.createSchema(argumentNames);
+        fieldIndexes = argumentNames.stream().mapToInt(names::findIndex).toArray();
+        List<TextExpressions.Target> targets = new ArrayList<>();
+        rules.layout().assignments().forEach((column, text) -> {
+            columnIndexes.add(tableSchema.indexOf(column));
+            targets.add(new TextExpressions.Target(text, tableSchema.getType(columnIndexes.getLast())));
         });
-        projection = Projection.compile(expressions);
+        projection = rules.expressions().compileProjection(schema, targets);
     }
 
     /** Returns the table's column that each expression computes. */
@@ -49,20 +43,28 @@ final class Assignments {
         return columnIndexes;
     }
 
-    /** Evaluates the expressions on the fields of each record. */
-    Projection.Result evaluateRecords(List<@Nullable String[]> records) {
-        BatchBuilder builder = new BatchBuilder(schema, records.size());
-        for (@Nullable String[] fields : records) {
-            for (int index = 0; index < fieldIndexes.length; index++) {
-                Values.appendConverted(
-                        builder.getColumn(index), fieldIndexes[index] < 0 ? filename : fields[fieldIndexes[index]]);
-            }
-            builder.endRow(0);
-        }
-        return projection.evaluate(builder.build());
+    boolean readsField(int field) {
+        return Arrays.stream(fieldIndexes).anyMatch(index -> index == field);
     }
 
-    private static Field createField(String name) {
-        return new Field(FieldNames.normalizeName(name), DataType.VARCHAR.withNullable(true));
+    /** Evaluates the expressions on the fields of each record. */
+    Projection.Result evaluateRecords(List<@Nullable String[]> records) {
+        return evaluateColumns(records.size(), field -> createColumn(records.size(), row -> records.get(row)[field]));
+    }
+
+    /** {@code fieldColumns} returns the text of a field that an expression reads. */
+    Projection.Result evaluateColumns(int rowCount, IntFunction<Column> fieldColumns) {
+        Column[] columns = Arrays.stream(fieldIndexes)
+                .mapToObj(field -> field < 0 ? createColumn(rowCount, _ -> filename) : fieldColumns.apply(field))
+                .toArray(Column[]::new);
+        return projection.evaluate(new Batch(rowCount, new long[rowCount], columns));
+    }
+
+    private static Column createColumn(int rowCount, IntFunction<@Nullable String> texts) {
+        ColumnBuilder builder = new ColumnBuilder(PhysicalType.BYTES, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            Values.appendConverted(builder, texts.apply(row));
+        }
+        return builder.build();
     }
 }

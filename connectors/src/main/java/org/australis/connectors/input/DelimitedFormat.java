@@ -57,6 +57,16 @@ final class DelimitedFormat implements RecordFormat {
         return delimiter.hasOpenQuote(line);
     }
 
+    /** Returns true for a field of each repeat of the header. {@code field} has one character per byte. */
+    boolean mayBeHeader(int index, FieldCursor field) {
+        if (index != firstNamedField || field.isEmpty()) {
+            return false;
+        }
+        String name = names.getName(index);
+        boolean differsAtOnce = field.charAt(0) <= '9' && !name.isEmpty() && field.charAt(0) != name.charAt(0);
+        return !differsAtOnce && name.equalsIgnoreCase(field.toString());
+    }
+
     private boolean isHeader(List<String> fields) {
         return fields.get(firstNamedField).equalsIgnoreCase(names.getName(firstNamedField))
                 && IntStream.range(0, requiredFieldCount)

@@ -49,8 +49,11 @@ public final class Delimiter {
         };
     }
 
-    /** Returns the delimiter if it is one ASCII character other than a space, or else 0. */
+    /** Returns a space for {@link #WHITESPACE}, the delimiter if it is any other ASCII character, or else 0. */
     byte toAsciiByte() {
+        if (character == WHITESPACE.character) {
+            return ' ';
+        }
         return character == ' ' || character > Byte.MAX_VALUE ? 0 : (byte) character;
     }
 

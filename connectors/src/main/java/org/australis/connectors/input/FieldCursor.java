@@ -1,7 +1,6 @@
 package org.australis.connectors.input;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.australis.core.batch.ColumnBuilder;
 
 /** Moves over the fields of a line. As a character sequence it is the current field, with one character per byte. */
@@ -13,6 +12,7 @@ final class FieldCursor implements CharSequence {
     private int from;
     private int to;
 
+    /** A {@code delimiter} of space stands for any run of spaces and tabs, without quoting. */
     FieldCursor(byte[] bytes, byte delimiter) {
         this.bytes = bytes;
         this.delimiter = delimiter;
@@ -23,14 +23,22 @@ final class FieldCursor implements CharSequence {
         lineEnd = end;
     }
 
+    /** Returns the next byte that is neither a space nor a tab. */
+    byte findFirstVisibleByte() {
+        return bytes[skipBlanks()];
+    }
+
     boolean hasNextField() {
-        return position <= lineEnd;
+        return delimiter == ' ' ? skipBlanks() < lineEnd : position <= lineEnd;
     }
 
     /** Moves to the next field. Returns false if there is none, or if it has any quotes but one enclosing pair. */
     boolean advanceField() {
         if (!hasNextField()) {
             return false;
+        }
+        if (delimiter == ' ') {
+            return advanceWord();
         }
         int end;
         if (bytes[position] == '"') {
@@ -45,18 +53,6 @@ final class FieldCursor implements CharSequence {
         }
         position = end + 1;
         return end == lineEnd || (end < lineEnd && bytes[end] == delimiter);
-    }
-
-    boolean equalsBytes(byte[] text) {
-        return Arrays.equals(bytes, from, to, text, 0, text.length);
-    }
-
-    boolean isAscii() {
-        int bits = 0;
-        for (int index = from; index < to; index++) {
-            bits |= bytes[index];
-        }
-        return bits >= 0;
     }
 
     void appendBytes(ColumnBuilder column) {
@@ -82,6 +78,25 @@ final class FieldCursor implements CharSequence {
     @Override
     public String toString() {
         return new String(bytes, from, length(), StandardCharsets.UTF_8);
+    }
+
+    /** Returns false at a control character. */
+    private boolean advanceWord() {
+        from = skipBlanks();
+        to = from;
+        while ((bytes[to] & 0xFF) > ' ') {
+            to++;
+        }
+        position = to;
+        return to > from;
+    }
+
+    private int skipBlanks() {
+        int index = position;
+        while (bytes[index] == ' ' || bytes[index] == '\t') {
+            index++;
+        }
+        return index;
     }
 
     private int findQuoteOr(byte terminator) {

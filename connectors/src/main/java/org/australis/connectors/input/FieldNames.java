@@ -74,6 +74,11 @@ final class FieldNames {
                 .toList();
     }
 
+    String describeMissingColumns(TableDefinition table, List<String> missingColumns) {
+        return "has no field for column '" + String.join("', '", missingColumns) + "' of table '" + table.name()
+                + "'; its fields are " + this + ". Rename the field, or assign the column with the set option";
+    }
+
     /** Returns the fields that a column or a word of a {@code set} expression names. */
     List<String> listUsedFields(TableDefinition table, InputLayout layout) {
         FieldNames usedNames = new FieldNames(Stream.concat(
@@ -81,6 +86,14 @@ final class FieldNames {
                         layout.assignments().values().stream().flatMap(FieldNames::listWords))
                 .toList());
         return names.stream().filter(name -> usedNames.findIndex(name) >= 0).toList();
+    }
+
+    /** Returns the fields that a word of a {@code set} expression names. */
+    List<String> listExpressionFields(InputLayout layout) {
+        FieldNames words = new FieldNames(layout.assignments().values().stream()
+                .flatMap(FieldNames::listWords)
+                .toList());
+        return names.stream().filter(name -> words.findIndex(name) >= 0).toList();
     }
 
     /** The parts between quote characters include every quoted identifier. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
@@ -19,6 +20,7 @@ final class HeaderReader {
     private final Input input;
     private final TableDefinition table;
     private final InputLayout layout;
+    private final Consumer<Rejection> rejections;
     private final List<Delimiter> delimiters;
     private final List<TextRecord> titleLines = new ArrayList<>();
     private @Nullable Candidate closestCandidate;
@@ -26,7 +28,8 @@ final class HeaderReader {
     private record Candidate(
             long lineNumber, DelimitedFormat format, int usedFieldCount, List<String> missingColumns) {}
 
-    HeaderReader(Input input, TableDefinition table, InputLayout layout) {
+    HeaderReader(Input input, TableDefinition table, InputLayout layout, Consumer<Rejection> rejections) {
+        this.rejections = rejections;
         this.input = input;
         this.table = table;
         this.layout = layout;
@@ -42,15 +45,28 @@ final class HeaderReader {
             if (text.isEmpty()) {
                 continue;
             }
+            if (text.indexOf('\0') >= 0) {
+                throw input.createError(
+                        line.lineNumber(),
+                        text.startsWith(ParquetInput.MAGIC)
+                                ? "Parquet can be read only from a complete, regular file"
+                                : TextRecord.ENCODING_CAUSE
+                                        + " (it has NUL bytes, as UTF-16, compressed and spreadsheet files do)");
+            }
             String prefix = layout.isComment(text) ? layout.commentPrefix() : text.startsWith("#") ? "#" : null;
-            if (!layout.isComment(text) && text.startsWith("{") && titleLines.isEmpty()) {
+            if (!layout.isComment(text)
+                    && text.startsWith("{")
+                    && titleLines.stream().noneMatch(HeaderReader::mayBeJson)) {
                 lines.unreadLine(line);
                 return new JsonLinesFormat(table, layout, text);
             }
             if (!layout.fieldNames().isEmpty()) {
                 if (!layout.isComment(text) && !text.matches("[,;|\\s]*")) {
-                    lines.unreadLine(line);
-                    return new DelimitedFormat(selectDelimiter(line.text()), layout.fieldNames());
+                    DelimitedFormat format = new DelimitedFormat(selectDelimiter(line.text()), layout.fieldNames());
+                    if (acceptFirstRecord(format, line)) {
+                        lines.unreadLine(line);
+                        return format;
+                    }
                 }
             } else if (prefix != null) {
                 DelimitedFormat header = parseHeader(line.lineNumber(), text.substring(prefix.length()));
@@ -76,6 +92,24 @@ final class HeaderReader {
     /** Returns the lines above the header, apart from comments. */
     List<TextRecord> getTitleLines() {
         return titleLines;
+    }
+
+    /** Such a line is not a title: it may be a damaged object, or the start of an array. */
+    private static boolean mayBeJson(TextRecord line) {
+        return line.text().chars().anyMatch(character -> "[{}\"".indexOf(character) >= 0);
+    }
+
+    /** A line with other fields is rejected here, so that it does not determine the delimiter of the rows after it. */
+    private boolean acceptFirstRecord(DelimitedFormat format, TextRecord line) {
+        try {
+            format.parseFields(line.text());
+            return true;
+        } catch (AustralisException exception) {
+            String cause =
+                    line.validUtf8() ? exception.getMessage() + InputLayout.TITLE_ADVICE : TextRecord.ENCODING_CAUSE;
+            rejections.accept(new Rejection(input.name(), line.lineNumber(), null, cause, line.text()));
+            return false;
+        }
     }
 
     /** Without a header, the delimiter is the one that yields a field per name, or the closest count. */
@@ -107,10 +141,11 @@ final class HeaderReader {
         if (closestCandidate != null) {
             return input.createError(
                     closestCandidate.lineNumber(),
-                    "the header has no field for column '" + String.join("', '", closestCandidate.missingColumns())
-                            + "' of table '" + table.name() + "'; its fields are "
-                            + closestCandidate.format().getFieldNames()
-                            + ". Rename the field, or assign the column with the set option");
+                    "the header "
+                            + closestCandidate
+                                    .format()
+                                    .getFieldNames()
+                                    .describeMissingColumns(table, closestCandidate.missingColumns()));
         }
         TextRecord first = titleLines.getFirst();
         String cause = "expected a JSON object, or a header that names the columns of table '" + table.name()
@@ -119,7 +154,7 @@ final class HeaderReader {
         if (first.text().matches("\\s*\\[\\s*(\\{.*)?")) {
             cause = "the file is a JSON array; expected JSON Lines, with one object per line";
         }
-        boolean isUtf8 = first.validUtf8() && first.text().indexOf('\0') < 0;
-        return input.createError(first.lineNumber(), isUtf8 ? cause : TextRecord.ENCODING_CAUSE);
+
+        return input.createError(first.lineNumber(), first.validUtf8() ? cause : TextRecord.ENCODING_CAUSE);
     }
 }

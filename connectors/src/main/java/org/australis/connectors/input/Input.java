@@ -10,38 +10,50 @@ import java.nio.file.Path;
 import org.australis.core.AustralisException;
 
 /**
- * A file or standard input.
+ * A file, standard input or a socket.
  *
  * @param name how error messages refer to it
  * @param filename the value of {@code filename} in a {@code set} expression
  */
-public record Input(String name, String filename, Opener opener) {
-    /** Opens the bytes of an input. */
-    public interface Opener {
-        InputStream openStream() throws IOException;
+public record Input(String name, String filename, Content content) {
+    /** Reads an input to its end, and submits its chunks to the context. */
+    public interface Content {
+        void readChunks(Input input, InputContext context) throws IOException;
     }
 
+    /** A file that begins with Parquet's magic number is Parquet, and any other is text. */
     public static Input fromFile(Path path) {
-        return fromPath(path, () -> new FileInputStream(path.toFile()));
+        return fromPath(path, (input, context) -> {
+            if (ParquetInput.isParquetFile(path)) {
+                ParquetInput.readFile(path, input, context);
+            } else {
+                context.readText(input, new FileInputStream(path.toFile()));
+            }
+        });
     }
 
     /** Returns an input that waits for more bytes at the end of the file, and so never ends. */
     public static Input fromGrowingFile(Path path) {
-        return fromPath(path, () -> new GrowingFileStream(path));
+        return fromPath(path, (input, context) -> context.readText(input, new GrowingFileStream(path)));
     }
 
     public static Input fromStandardInput(InputStream stream) {
-        return new Input("standard input", "-", () -> stream);
+        return new Input("standard input", "-", (input, context) -> context.readText(input, stream));
     }
 
-    private static Input fromPath(Path path, Opener opener) {
+    /** Returns the input under the name of one of its parts, such as a connection. */
+    public Input withName(String partName) {
+        return new Input(partName, filename, content);
+    }
+
+    private static Input fromPath(Path path, Content content) {
         if (!Files.exists(path)) {
             throw new UncheckedIOException(new NoSuchFileException(path.toString()));
         }
         if (Files.isDirectory(path)) {
             throw AustralisException.invalid(path + " is a directory; expected a file");
         }
-        return new Input(path.toString(), path.getFileName().toString(), opener);
+        return new Input(path.toString(), path.getFileName().toString(), content);
     }
 
     AustralisException createError(long lineNumber, String cause) {

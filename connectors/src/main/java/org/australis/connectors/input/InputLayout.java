@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.stream.Stream;
+import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.statement.StatementParser;
 import org.australis.sql.syntax.SqlText;
@@ -20,18 +21,24 @@ import org.jspecify.annotations.Nullable;
  * @param delimiter null to take it from the header
  * @param fieldNames empty if the file names its fields
  * @param assignments the {@code set} expressions by lower-case column name
+ * @param marker the prefix of the lines that end a block, or null if there are none
+ * @param markerTime computes a marker's boundary from its text, or null if that text is a timestamp
  */
 public record InputLayout(
         @Nullable Delimiter delimiter,
         List<String> fieldNames,
-        @Nullable String nullMarker,
+        NullMarker nullMarker,
         @Nullable String commentPrefix,
-        SequencedMap<String, SqlText> assignments) {
+        SequencedMap<String, SqlText> assignments,
+        @Nullable String marker,
+        @Nullable SqlText markerTime) {
+    static final String TITLE_ADVICE =
+            " (with the columns option, a title line must begin with the comment option's prefix)";
 
     /**
      * Combines the options of a table with those of a command, which take precedence. The assignments of both apply.
      *
-     * @param overrides values of delimiter, columns, null, comment and set
+     * @param overrides values of delimiter, columns, null, comment, set, marker and marker_time
      */
     public static InputLayout fromOptions(TableDefinition table, Map<String, String> overrides) {
         Map<String, String> options = new HashMap<>(table.options());
@@ -48,6 +55,11 @@ public record InputLayout(
         String delimiter = options.get("delimiter");
         String columns = options.get("columns");
         String commentPrefix = options.getOrDefault("comment", "");
+        String marker = options.getOrDefault("marker", "");
+        String markerTime = options.get("marker_time");
+        if (markerTime != null && !options.containsKey("marker")) {
+            throw AustralisException.invalid("the marker_time option needs the marker option");
+        }
         return new InputLayout(
                 delimiter == null ? null : Delimiter.parseOption(delimiter),
                 columns == null
@@ -55,13 +67,19 @@ public record InputLayout(
                         : Arrays.stream(columns.split(",", -1))
                                 .map(String::strip)
                                 .toList(),
-                options.get("null"),
+                new NullMarker(options.get("null")),
                 commentPrefix.isEmpty() ? null : commentPrefix,
-                assignments);
+                assignments,
+                marker.isEmpty() ? null : marker,
+                markerTime == null ? null : SqlText.of(markerTime));
     }
 
     boolean isComment(String line) {
         return commentPrefix != null && line.stripLeading().startsWith(commentPrefix);
+    }
+
+    boolean isRecord(String line) {
+        return !line.isBlank() && !isComment(line);
     }
 
     boolean isAssigned(String column) {

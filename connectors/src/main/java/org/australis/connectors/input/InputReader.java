@@ -28,6 +28,7 @@ public final class InputReader implements AutoCloseable {
     private final BlockingQueue<CompletableFuture<Optional<RowChunk>>> chunks =
             new ArrayBlockingQueue<>(MAX_QUEUED_CHUNK_COUNT);
 
+    private final ReadActivity activity = new ReadActivity();
     private final Thread thread;
     private boolean ended;
 
@@ -53,6 +54,12 @@ public final class InputReader implements AutoCloseable {
         } catch (CompletionException exception) {
             throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
         }
+    }
+
+    /** Returns the same number for as long as no input arrives and no chunk is queued, and otherwise {@link ReadActivity#BUSY}. */
+    public long getIdlePeriod() {
+        long period = activity.getIdlePeriod();
+        return chunks.isEmpty() ? period : ReadActivity.BUSY;
     }
 
     public boolean hasEnded() {
@@ -83,9 +90,11 @@ public final class InputReader implements AutoCloseable {
             TableDefinition table, InputLayout layout, List<Input> inputs, IntFunction<StreamAssigner> assigners) {
         CompletableFuture<Optional<RowChunk>> end = new CompletableFuture<>();
         try {
+            TextExpressions expressions = new TextExpressions();
             for (int index = 0; index < inputs.size(); index++) {
-                new RecordReader(inputs.get(index), table, layout, this::submitConversion)
-                        .readRecords(assigners.apply(index));
+                Input input = inputs.get(index);
+                ConversionRules rules = new ConversionRules(table, layout, assigners.apply(index), expressions);
+                input.content().readChunks(input, new InputContext(rules, activity, this::submitConversion));
             }
             end.complete(Optional.empty());
         } catch (IOException exception) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * since the key may be a misspelling, unless the {@code columns} option lists the keys to read.
  */
 final class JsonLinesFormat implements RecordFormat {
-    private static final JsonFactory JSON = JsonFactory.builder()
+    static final JsonFactory JSON = JsonFactory.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS, JsonReadFeature.ALLOW_TRAILING_COMMA)
             .build();
 
@@ -59,6 +59,13 @@ final class JsonLinesFormat implements RecordFormat {
         fieldNames.values().forEach(name -> indexesByExactName.put(name, names.findIndex(name)));
     }
 
+    /** Reads exactly the keys {@code fieldNames}, all of which are optional. */
+    JsonLinesFormat(List<String> fieldNames) {
+        names = new FieldNames(fieldNames);
+        expectedFields = new int[0];
+        fieldNames.forEach(name -> indexesByExactName.put(name, names.findIndex(name)));
+    }
+
     @Override
     public FieldNames getFieldNames() {
         return names;
@@ -81,14 +88,23 @@ final class JsonLinesFormat implements RecordFormat {
                 values[index] = value;
             }
         });
-        for (int index : expectedFields) {
-            if (!present[index] && !unknownKeys.isEmpty()) {
-                throw AustralisException.invalid("the object lacks '" + names.getName(index)
-                        + "' and has the unknown key " + Values.quoteText(unknownKeys.getFirst())
-                        + "; correct the key, or list the keys to read in the columns option");
-            }
+        int absentField = unknownKeys.isEmpty() ? -1 : findAbsentField(present);
+        if (absentField >= 0) {
+            throw AustralisException.invalid("the object lacks '" + names.getName(absentField)
+                    + "' and has the unknown key " + Values.quoteText(unknownKeys.getFirst())
+                    + "; correct the key, or list the keys to read in the columns option");
         }
         return values;
+    }
+
+    /** Returns an absent field of which an unknown key may be a misspelling, or -1. */
+    int findAbsentField(boolean[] present) {
+        for (int index : expectedFields) {
+            if (!present[index]) {
+                return index;
+            }
+        }
+        return -1;
     }
 
     @Override

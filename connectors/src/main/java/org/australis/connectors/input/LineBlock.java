@@ -1,18 +1,19 @@
 package org.australis.connectors.input;
 
 import java.util.AbstractList;
+import java.util.function.IntToLongFunction;
 
 /** Consecutive lines of an input, each of which is a whole record. A line is decoded only when it is read as text. */
 final class LineBlock extends AbstractList<TextRecord> {
     final byte[] bytes;
     private final int[] starts;
-    private final long firstLineNumber;
+    private final IntToLongFunction lineNumbers;
 
     /** Line {@code i} is {@code bytes[starts[i]..starts[i + 1])}, with its LF or CRLF. */
-    LineBlock(byte[] bytes, int[] starts, long firstLineNumber) {
+    LineBlock(byte[] bytes, int[] starts, IntToLongFunction lineNumbers) {
         this.bytes = bytes;
         this.starts = starts;
-        this.firstLineNumber = firstLineNumber;
+        this.lineNumbers = lineNumbers;
     }
 
     @Override
@@ -22,7 +23,12 @@ final class LineBlock extends AbstractList<TextRecord> {
 
     @Override
     public TextRecord get(int line) {
-        return LineReader.decodeLine(firstLineNumber + line, bytes, getStart(line), getEnd(line) - getStart(line));
+        return LineReader.decodeLine(
+                lineNumbers.applyAsLong(line), bytes, getStart(line), getEnd(line) - getStart(line));
+    }
+
+    boolean isValidText() {
+        return LineReader.decodeLine(0, bytes, 0, starts[size()]).validUtf8();
     }
 
     int getStart(int line) {

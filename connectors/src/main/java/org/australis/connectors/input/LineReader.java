@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts UTF-8 input into lines that end in LF, CRLF or CR. It never reads ahead of the line that it returns. */
@@ -16,12 +17,13 @@ final class LineReader {
     static final int MIN_BLOCK_LINE_COUNT = 32;
 
     private static final int READ_SIZE = 256 << 10;
-    static final char REPLACEMENT_CHARACTER = '\uFFFD';
+    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private final Input input;
     private final InputStream stream;
-    private final Runnable idleListener;
+    private final MarkerConverter markers;
+    private final Consumer<TextRecord> markerConsumer;
     private final byte[] buffer = new byte[MAX_RECORD_BYTES + READ_SIZE];
     private int start;
     private int end;
@@ -34,21 +36,27 @@ final class LineReader {
     private boolean ended;
     private @Nullable TextRecord unreadLine;
 
-    /** {@code idleListener} runs before a read that may block. */
-    LineReader(Input input, InputStream stream, Runnable idleListener) {
+    /** Markers go to {@code markerConsumer}, and are not returned. */
+    LineReader(Input input, InputStream stream, MarkerConverter markers, Consumer<TextRecord> markerConsumer) {
         this.input = input;
         this.stream = stream;
-        this.idleListener = idleListener;
+        this.markers = markers;
+        this.markerConsumer = markerConsumer;
     }
 
     /** Returns the next line, or null at the end of the input. */
     @Nullable
     TextRecord readLine() throws IOException {
-        if (unreadLine != null) {
-            TextRecord line = unreadLine;
-            unreadLine = null;
-            return line;
+        TextRecord line = unreadLine != null ? unreadLine : readLineOrMarker();
+        unreadLine = null;
+        while (line != null && markers.isMarker(line)) {
+            markerConsumer.accept(line);
+            line = readLineOrMarker();
         }
+        return line;
+    }
+
+    private @Nullable TextRecord readLineOrMarker() throws IOException {
         skipLineFeed();
         int length = 0;
         do {
@@ -86,8 +94,9 @@ final class LineReader {
             return null;
         }
         int blockEnd = start + lineStarts.getInt(count);
-        LineBlock block =
-                new LineBlock(Arrays.copyOfRange(buffer, start, blockEnd), lineStarts.toIntArray(), lineCount + 1);
+        long firstLineNumber = lineCount + 1;
+        LineBlock block = new LineBlock(
+                Arrays.copyOfRange(buffer, start, blockEnd), lineStarts.toIntArray(), line -> firstLineNumber + line);
         start = blockEnd;
         lineCount += count;
         return block;
@@ -112,7 +121,7 @@ final class LineReader {
         for (int index = findLowByte(start); index < end; index = findLowByte(index + 1)) {
             byte next = buffer[index];
             isQuoted ^= next == '"';
-            if (next == '\n' && !isQuoted) {
+            if (next == '\n' && !isQuoted && !markers.isMarker(buffer, start + lineStarts.topInt(), index)) {
                 lineStarts.add(index + 1 - start);
             } else if (next == '\n' || (next == '\r' && index + 1 < end && buffer[index + 1] != '\n')) {
                 break;
@@ -138,12 +147,15 @@ final class LineReader {
         return index;
     }
 
-    /** Concatenated files have a byte order mark on later lines too. */
+    /** Concatenated files have a byte order mark on later lines too. A NUL indicates UTF-16 or a binary file. */
     static TextRecord decodeLine(long lineNumber, byte[] buffer, int start, int length) {
         String text = new String(buffer, start, length, StandardCharsets.UTF_8);
         boolean valid = text.indexOf(REPLACEMENT_CHARACTER) < 0
                 || StandardCharsets.UTF_8.encode(text).equals(ByteBuffer.wrap(buffer, start, length));
-        return new TextRecord(lineNumber, text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text, valid);
+        return new TextRecord(
+                lineNumber,
+                text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text,
+                valid && text.indexOf('\0') < 0);
     }
 
     private boolean fillBuffer() throws IOException {
@@ -155,9 +167,7 @@ final class LineReader {
             end -= start;
             start = 0;
         }
-        if (stream.available() == 0) {
-            idleListener.run();
-        }
+
         int count = stream.read(buffer, end, READ_SIZE);
         ended = count < 0;
         end += Math.max(count, 0);

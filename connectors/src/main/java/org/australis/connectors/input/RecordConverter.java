@@ -6,12 +6,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.DataType;
-import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
@@ -23,53 +22,38 @@ final class RecordConverter {
     private final Input input;
     private final TableDefinition table;
     private final RecordFormat format;
-    private final StreamAssigner streams;
-    private final @Nullable String nullMarker;
-    private final @Nullable Assignments assignments;
-    private final @Nullable DirectConverter directConverter;
-    private final DataType[] types;
+    private final InputLayout layout;
+    private final ColumnSources sources;
+    private final @Nullable BlockScanner scanner;
 
-    /** For each column, the index of its field and of its expression, or -1. */
-    private final int[] fieldIndexes;
-
-    private final int[] expressionIndexes;
-
-    RecordConverter(
-            Input input, TableDefinition table, InputLayout layout, RecordFormat format, StreamAssigner streams) {
+    RecordConverter(Input input, ConversionRules rules, RecordFormat format) {
         this.input = input;
-        this.table = table;
         this.format = format;
-        this.streams = streams;
-        nullMarker = layout.nullMarker();
-        FieldNames names = format.getFieldNames();
-        validateNames(names, layout);
-        try {
-            assignments =
-                    layout.assignments().isEmpty() ? null : new Assignments(table, layout, names, input.filename());
-        } catch (AustralisException exception) {
-            throw AustralisException.invalid(
-                    input.name() + ": " + exception.getMessage() + "; the fields are " + names);
-        }
-        List<Field> columns = table.schema().fields();
-        List<Integer> assignedColumns = assignments == null ? List.of() : assignments.getColumnIndexes();
-        types = columns.stream().map(Field::type).toArray(DataType[]::new);
-        fieldIndexes = columns.stream()
-                .mapToInt(column -> names.findIndex(column.name()))
-                .toArray();
-        expressionIndexes =
-                IntStream.range(0, columns.size()).map(assignedColumns::indexOf).toArray();
-        byte delimiter = format instanceof DelimitedFormat delimited
-                ? delimited.getDelimiter().toAsciiByte()
-                : 0;
-        directConverter = delimiter == 0 || assignments != null || table.reference()
-                ? null
-                : new DirectConverter(table, layout, names, delimiter, streams);
+        table = rules.table();
+        layout = rules.layout();
+        sources = new ColumnSources(input, rules, format.getFieldNames());
+        scanner = switch (format) {
+            case DelimitedFormat delimited ->
+                delimited.getDelimiter().toAsciiByte() == 0 ? null : new DelimitedScanner(delimited, layout);
+            case JsonLinesFormat json -> new JsonScanner(json, layout);
+        };
     }
 
-    /** Returns a faster converter for plain lines, or null if the input's layout has none. */
-    @Nullable
-    DirectConverter getDirectConverter() {
-        return directConverter;
+    RowChunk convertLines(LineBlock lines) {
+        return convertBlock(lines, assembler -> scanner != null && scanner.scanLines(lines, assembler));
+    }
+
+    /**
+     * Converts column by column if {@code scan} returns true and every record is a valid row. Otherwise it converts record by
+     * record, which is several times slower.
+     */
+    RowChunk convertBlock(List<TextRecord> records, Predicate<RowAssembler> scan) {
+        Batch rows = table.reference() ? null : new RowAssembler(sources, records.size()).assembleRows(scan);
+        return rows != null
+                ? new RowChunk(input.name(), rows, records, List.of())
+                : convertRecords(records.stream()
+                        .filter(source -> layout.isRecord(source.text()))
+                        .toList());
     }
 
     RowChunk convertRecords(List<TextRecord> records) {
@@ -90,6 +74,7 @@ final class RecordConverter {
 
         Batch computed = Batch.EMPTY;
         Map<Integer, ColumnException> failuresByRecord = new HashMap<>();
+        Assignments assignments = sources.assignments;
         if (assignments != null) {
             Projection.Result result = assignments.evaluateRecords(fieldsByRecord);
             computed = result.batch();
@@ -118,40 +103,30 @@ final class RecordConverter {
         return new RowChunk(input.name(), rows, rowRecords, rejections);
     }
 
-    private void validateNames(FieldNames names, InputLayout layout) {
-        List<String> missingColumns = names.listMissingColumns(table, layout);
-        if (!missingColumns.isEmpty()) {
-            throw AustralisException.invalid(
-                    input.name() + ": neither the columns option nor the set option names column '"
-                            + String.join("', '", missingColumns) + "' of table '" + table.name() + "'");
-        }
-        for (String name : names.listUsedFields(table, layout)) {
-            if (names.isRepeated(name)) {
-                throw AustralisException.invalid(input.name() + ": several fields are named " + Values.quoteText(name));
-            }
-        }
-    }
-
     private @Nullable String @Nullable [] parseFields(TextRecord source) {
         if (!source.validUtf8()) {
             throw AustralisException.invalid(TextRecord.ENCODING_CAUSE);
         }
         @Nullable String[] fields = format.parseFields(source.text());
-        if (fields != null && nullMarker != null) {
+        if (fields != null) {
             for (int index = 0; index < fields.length; index++) {
-                fields[index] = nullMarker.equals(fields[index]) ? null : fields[index];
+                fields[index] = layout.nullMarker().matchesField(fields[index]) ? null : fields[index];
             }
         }
         return fields;
     }
 
     private void appendRow(BatchBuilder builder, @Nullable String[] fields, Batch computed, int computedRow) {
+        DataType[] types = sources.types;
+        int[] expressionIndexes = sources.expressionIndexes;
+        int[] fieldIndexes = sources.fieldIndexes;
         @Nullable Object[] values = new Object[types.length];
         for (int column = 0; column < types.length; column++) {
             try {
                 if (expressionIndexes[column] >= 0) {
-                    values[column] = Values.readObject(
+                    Object value = Values.readObject(
                             computed.getColumn(expressionIndexes[column]), computedRow, types[column]);
+                    values[column] = value instanceof Instant ? Values.convertObject(types[column], value) : value;
                 } else if (fieldIndexes[column] >= 0 && fields[fieldIndexes[column]] != null) {
                     values[column] = Values.convertObject(types[column], fields[fieldIndexes[column]]);
                 }
@@ -162,7 +137,7 @@ final class RecordConverter {
         long time = 0;
         if (!table.reference() && values[table.timeColumn()] instanceof Instant instant) {
             time = Timestamps.fromInstant(instant);
-            streams.assignStream(values, time);
+            sources.rules.streams().assignStream(values, time);
         }
         for (int column = 0; column < types.length; column++) {
             if (values[column] == null && !types[column].nullable()) {
@@ -179,7 +154,9 @@ final class RecordConverter {
         String column = exception instanceof ColumnException failure
                 ? table.schema().getField(failure.getColumnIndex()).name()
                 : null;
-        return new Rejection(
-                input.name(), source.lineNumber(), column, String.valueOf(exception.getMessage()), source.text());
+        String advice = source.lineNumber() == 1 && !layout.fieldNames().isEmpty() && format instanceof DelimitedFormat
+                ? InputLayout.TITLE_ADVICE
+                : "";
+        return new Rejection(input.name(), source.lineNumber(), column, exception.getMessage() + advice, source.text());
     }
 }

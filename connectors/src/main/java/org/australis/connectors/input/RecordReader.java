@@ -1,13 +1,10 @@
 package org.australis.connectors.input;
 
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.australis.core.batch.Batch;
-import org.australis.core.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts one input into chunks of records, and hands out the task that converts each. */
@@ -16,36 +13,57 @@ final class RecordReader {
     private static final int MAX_CHUNK_RECORDS = 8192;
 
     private final Input input;
-    private final TableDefinition table;
-    private final InputLayout layout;
-    private final Consumer<Supplier<RowChunk>> taskConsumer;
+    private final InputContext context;
     private @Nullable RecordConverter converter;
     private List<TextRecord> records = new ArrayList<>();
     private int characterCount;
 
-    RecordReader(Input input, TableDefinition table, InputLayout layout, Consumer<Supplier<RowChunk>> taskConsumer) {
-        this.input = input;
-        this.table = table;
-        this.layout = layout;
-        this.taskConsumer = taskConsumer;
+    /** Ends the chunk before a read that may block. */
+    private final class IdleReportingStream extends FilterInputStream {
+        IdleReportingStream(InputStream stream) {
+            super(stream);
+        }
+
+        @Override
+        public int read(byte[] buffer, int offset, int length) throws IOException {
+            if (in.available() > 0) {
+                return in.read(buffer, offset, length);
+            }
+            endChunk();
+            return context.activity().waitForInput(() -> in.read(buffer, offset, length));
+        }
     }
 
-    /** Reads to the end of the input. A chunk also ends whenever the input would block. */
-    void readRecords(StreamAssigner streams) throws IOException {
-        try (InputStream stream = input.opener().openStream()) {
-            LineReader lines = new LineReader(input, stream, this::endChunk);
-            HeaderReader header = new HeaderReader(input, table, layout);
-            RecordFormat format = header.readFormat(lines);
-            if (format == null) {
-                return;
-            }
-            converter = new RecordConverter(input, table, layout, format, streams);
-            RowChunk titles = converter.convertRecords(header.getTitleLines());
-            if (!titles.getRows().isEmpty()) {
-                throw input.createError(titles.getLineNumber(0), "a row of data is above the header");
-            }
+    RecordReader(Input input, InputContext context) {
+        this.input = input;
+        this.context = context;
+    }
+
+    /** Reads to the end of the input. */
+    void readRecords(InputStream stream) throws IOException {
+        ConversionRules rules = context.rules();
+        MarkerConverter markers = new MarkerConverter(input, rules);
+        LineReader lines = new LineReader(input, new IdleReportingStream(stream), markers, marker -> {
+            endChunk();
+            context.tasks().accept(() -> markers.convertMarker(marker));
+        });
+        HeaderReader header = new HeaderReader(
+                input,
+                rules.table(),
+                rules.layout(),
+                rejection -> context.tasks().accept(() -> RowChunk.createRejected(rejection)));
+        RecordFormat format = header.readFormat(lines);
+        if (format == null) {
+            return;
+        }
+        converter = new RecordConverter(input, rules, format);
+        RowChunk titles = converter.convertRecords(header.getTitleLines());
+        if (!titles.getRows().isEmpty()) {
+            throw input.createError(titles.getLineNumber(0), "a row of data is above the header");
+        }
+        try {
             for (TextRecord line; (line = readLineAfterBlocks(lines, converter)) != null; ) {
-                if (isRecord(line)) {
+                if (rules.layout().isRecord(line.text())) {
                     addRecord(format.hasOpenQuote(line.text()) ? readQuotedLines(line, lines) : line);
                 }
             }
@@ -54,25 +72,15 @@ final class RecordReader {
         }
     }
 
-    /** Hands out the blocks that can be converted directly, and returns the line after them. */
-    private @Nullable TextRecord readLineAfterBlocks(LineReader lines, RecordConverter general) throws IOException {
-        DirectConverter direct = general.getDirectConverter();
-        for (LineBlock next; direct != null && (next = lines.readBlock()) != null; ) {
+    /** Hands out the blocks of plain lines, and returns the line after them. */
+    private @Nullable TextRecord readLineAfterBlocks(LineReader lines, RecordConverter blockConverter)
+            throws IOException {
+        for (LineBlock next; (next = lines.readBlock()) != null; ) {
             endChunk();
             LineBlock block = next;
-            taskConsumer.accept(() -> {
-                Batch rows = direct.convertLines(block);
-                return rows != null
-                        ? new RowChunk(input.name(), rows, block, List.of())
-                        : general.convertRecords(
-                                block.stream().filter(this::isRecord).toList());
-            });
+            context.tasks().accept(() -> blockConverter.convertLines(block));
         }
         return lines.readLine();
-    }
-
-    private boolean isRecord(TextRecord line) {
-        return !line.text().isBlank() && !layout.isComment(line.text());
     }
 
     /** An unclosed quote fails the whole input, since the records after it cannot be told apart. */
@@ -103,7 +111,7 @@ final class RecordReader {
             List<TextRecord> chunkRecords = records;
             records = new ArrayList<>();
             characterCount = 0;
-            taskConsumer.accept(() -> chunkConverter.convertRecords(chunkRecords));
+            context.tasks().accept(() -> chunkConverter.convertRecords(chunkRecords));
         }
     }
 }

@@ -1,10 +1,15 @@
 package org.australis.connectors.input;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.schema.DataType;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
@@ -79,6 +84,32 @@ public final class StreamAssigner {
                                 + "' has site '" + stream.site() + "'");
             }
             values[table.siteColumn()] = stream.site();
+        }
+    }
+
+    /** Like {@link #assignStream} for each row. It replaces the stream and site columns in {@code columns}. */
+    void assignStreams(Column[] columns, long[] times, int rowCount) {
+        int[] indexes = IntStream.of(table.streamColumn(), table.siteColumn())
+                .filter(column -> column >= 0)
+                .distinct()
+                .toArray();
+        DataType[] types =
+                Arrays.stream(indexes).mapToObj(table.schema()::getType).toArray(DataType[]::new);
+        ColumnBuilder[] builders = Arrays.stream(types)
+                .map(type -> new ColumnBuilder(type.physicalType(), rowCount))
+                .toArray(ColumnBuilder[]::new);
+        @Nullable Object[] values = new Object[columns.length];
+        for (int row = 0; row < rowCount; row++) {
+            for (int index = 0; index < indexes.length; index++) {
+                values[indexes[index]] = Values.readObject(columns[indexes[index]], row, types[index]);
+            }
+            assignStream(values, times[row]);
+            for (int index = 0; index < indexes.length; index++) {
+                Values.appendConverted(builders[index], values[indexes[index]]);
+            }
+        }
+        for (int index = 0; index < indexes.length; index++) {
+            columns[indexes[index]] = builders[index].build();
         }
     }
 

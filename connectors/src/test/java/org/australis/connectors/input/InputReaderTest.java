@@ -188,6 +188,23 @@ class InputReaderTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"-9999", "-9999.00", "-9.999000000000000000e+03", "\u22129999", "(9999)", "9999-"})
+    void aNumericNullMarkerMatchesItsOtherSpellings(String spelling) throws Exception {
+        String lines = ("2027-01-01," + spelling + "," + spelling + "\n2027-01-01,-99990,-9999.01\n").repeat(50);
+        assertThat(readRows(TABLE, Map.of("null", "-9999"), HEADER + lines))
+                .hasSize(100)
+                .isEqualTo(readRows(TABLE, Map.of(), HEADER + "2027-01-01,,\n2027-01-01,-99990,-9999.01\n".repeat(50)));
+    }
+
+    @Test
+    void aTitleMayPrecedeJsonLinesButADamagedObjectMayNot() throws Exception {
+        String object = "{\"ts\": \"2027-01-02\", \"snr\": 1}\n";
+        assertThat(readRows(TABLE, Map.of(), "// One night\n" + object)).hasSize(1);
+        assertThatThrownBy(() -> readRows(TABLE, Map.of(), object.substring(9) + object))
+                .hasMessageContaining("line 1");
+    }
+
     @Test
     void aGrowingFileYieldsEachCompleteLineAndFailsWhenTruncated() throws Exception {
         Path file = Files.writeString(directory.resolve("input.txt"), HEADER + "2027-01-02,a b,1.5\n2027-01-01,,-");

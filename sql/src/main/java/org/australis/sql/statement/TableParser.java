@@ -25,7 +25,8 @@ final class TableParser {
     private static final List<String> LAYOUT_OPTIONS =
             List.of("delimiter", "columns", "null", "comment", OptionList.SET_OPTION);
     private static final List<String> STREAM_TABLE_OPTIONS = Stream.concat(
-                    Stream.of("time_column", "stream_column", "site_column", "retention"), LAYOUT_OPTIONS.stream())
+                    Stream.of("time_column", "stream_column", "site_column", "retention", "marker", "marker_time"),
+                    LAYOUT_OPTIONS.stream())
             .toList();
     private static final List<DataType.Kind> NAME_KINDS =
             List.of(DataType.Kind.INT, DataType.Kind.BIGINT, DataType.Kind.VARCHAR);

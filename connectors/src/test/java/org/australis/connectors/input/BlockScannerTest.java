@@ -3,6 +3,7 @@ package org.australis.connectors.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DirectConverterTest {
+class BlockScannerTest {
     private static final TableDefinition TABLE =
             ((Statement.CreateTable) StatementParser.parseScript("""
             CREATE TABLE t (name VARCHAR, ts TIMESTAMP(3), id INT NOT NULL, site INT, snr DOUBLE, total BIGINT NOT NULL,
@@ -89,29 +90,89 @@ class DirectConverterTest {
                 lines.addFirst(String.join(",", NAMES));
                 lines.add(3, String.join(",", fields));
 
-                assertThat(readLines(lines, terminator)).as("%s", fields).isEqualTo(readLines(lines, "\r"));
+                assertThat(readFiles(LAYOUT, List.of(lines), terminator))
+                        .as("%s", fields)
+                        .isEqualTo(readFiles(LAYOUT, List.of(lines), "\r"));
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"json", "whitespace", "set"})
+    void otherLayoutsGiveTheRowsAndRejectionsOfTheGeneralPath(String kind) throws Exception {
+        InputLayout layout = InputLayout.fromOptions(
+                TABLE,
+                kind.equals("set")
+                        ? Map.of(
+                                "set",
+                                "ts = TO_TIMESTAMP(ts), site = CAST(id AS INT) - 4, total = CAST(total AS BIGINT) * 2, name = filename || unused")
+                        : Map.of());
+        List<String> texts = new ArrayList<>(UNUSUAL_FIELDS);
+        texts.addAll(List.of(
+                "null", "true", "[1]", "{}", "07", "NaN", "\"~\"", "\"\\u00e9\"", "7} {", "7,\"snr\":7", "7\f7"));
+        List<List<String>> files = new ArrayList<>();
+        for (String text : texts) {
+            for (int index = 0; index < NAMES.size(); index++) {
+                List<String> lines = new ArrayList<>(
+                        Collections.nCopies(2 * LineReader.MIN_BLOCK_LINE_COUNT, formatLine(kind, 0, "\"a\"")));
+                lines.add(3, formatLine(kind, index, text));
+                if (!kind.equals("json")) {
+                    lines.addFirst(String.join(kind.equals("set") ? "," : " ", NAMES));
+                }
+                files.add(lines);
+            }
+        }
+        assertThat(readFiles(layout, files, "\n"))
+                .hasSizeGreaterThan(files.size() * LineReader.MIN_BLOCK_LINE_COUNT)
+                .isEqualTo(readFiles(layout, files, "\r"));
+    }
+
+    private static String formatLine(String kind, int replacedIndex, String text) {
+        List<String> fields = new ArrayList<>(PLAIN_FIELDS);
+        fields.replaceAll(field -> kind.equals("json") ? '"' + field + '"' : field);
+        fields.set(replacedIndex, text);
+        return switch (kind) {
+            case "json" ->
+                IntStream.range(0, fields.size())
+                        .mapToObj(index -> '"' + NAMES.get(index) + "\": " + fields.get(index))
+                        .collect(Collectors.joining(", ", "{", "}"));
+            case "set" -> String.join(",", fields);
+            default -> "  " + String.join(" \t", fields) + " ";
+        };
     }
 
     @Test
     void plainAndQuotedLinesNeedNoGeneralPath() {
         byte[] line = "\"é,b\",2027-01-01 00:00:00,,3,x,NA,5,\"1.5\"\r\n".getBytes(StandardCharsets.UTF_8);
 
-        Batch rows = new DirectConverter(TABLE, LAYOUT, new FieldNames(NAMES), (byte) ',', ASSIGNER)
-                .convertLines(new LineBlock(line, new int[] {0, line.length}, 1));
+        DelimitedScanner scanner = new DelimitedScanner(new DelimitedFormat(Delimiter.parseOption(","), NAMES), LAYOUT);
+        ColumnSources sources = new ColumnSources(
+                Input.fromStandardInput(InputStream.nullInputStream()),
+                new ConversionRules(TABLE, LAYOUT, ASSIGNER, new TextExpressions()),
+                new FieldNames(NAMES));
+        Batch rows = new RowAssembler(sources, 1)
+                .assembleRows(assembler ->
+                        scanner.scanLines(new LineBlock(line, new int[] {0, line.length}, _ -> 1), assembler));
 
         assertThat(formatRow(rows, 0)).isEqualTo("é,b|2027-01-01T00:00:00Z|7|3|null|5|1.50");
     }
 
-    private static List<String> readLines(List<String> lines, String terminator) throws InterruptedException {
+    private static Input createInput(List<String> lines, String terminator) {
         byte[] bytes = (String.join(terminator, lines) + terminator).getBytes(StandardCharsets.UTF_8);
         for (int index = 0; index < bytes.length; index++) {
             bytes[index] = bytes[index] == '~' ? (byte) 0xFF : bytes[index];
         }
+        return Input.fromStandardInput(new ByteArrayInputStream(bytes));
+    }
+
+    private static List<String> readFiles(InputLayout layout, List<List<String>> files, String terminator)
+            throws InterruptedException {
         List<String> results = new ArrayList<>();
         try (InputReader reader = new InputReader(
-                TABLE, LAYOUT, List.of(Input.fromStandardInput(new ByteArrayInputStream(bytes))), _ -> ASSIGNER)) {
+                TABLE,
+                layout,
+                files.stream().map(lines -> createInput(lines, terminator)).toList(),
+                _ -> ASSIGNER)) {
             for (RowChunk chunk; (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
                 chunk.getRejections().forEach(rejection -> results.add(rejection + rejection.text()));
                 for (int row = 0; row < chunk.getRows().rowCount(); row++) {

@@ -1,0 +1,59 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A JVM whose output goes to a file. Closing it is a crash. */
+final class CommandProcess implements AutoCloseable {
+    private final Path log;
+    private final Process process;
+
+    CommandProcess(Path directory, Class<?> mainClass, Object... arguments) throws IOException {
+        log = Files.createTempFile(directory, "process", ".log");
+        List<String> command = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-XX:TieredStopAtLevel=1",
+                "-XX:+UseSerialGC",
+                "-Xmx1g",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                mainClass.getName()));
+        Arrays.stream(arguments).map(String::valueOf).forEach(command::add);
+        process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile())
+                .start();
+    }
+
+    /** Waits until the output matches, and returns the match. It fails if the process ends first. */
+    Matcher waitForOutput(String pattern) throws IOException, InterruptedException {
+        while (true) {
+            boolean isAlive = process.isAlive();
+            String output = Files.readString(log);
+            Matcher matcher = Pattern.compile(pattern).matcher(output);
+            if (matcher.find()) {
+                return matcher;
+            }
+            assertThat(isAlive).as("expected %s in: %s", pattern, output).isTrue();
+            Thread.sleep(20);
+        }
+    }
+
+    int waitForExit() throws InterruptedException {
+        return process.waitFor();
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}

@@ -1,0 +1,140 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import kafka.Kafka;
+import kafka.tools.StorageTool;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.australis.testkit.LoopbackPorts;
+
+/** A real broker on loopback, in a process of its own. It requires SASL, with the credentials of {@link #getConfigFile}. */
+final class KafkaBroker implements AutoCloseable {
+    private static final String LOGIN_MODULE =
+            "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"test\" password=\"test\"";
+
+    private final Path directory;
+    private final Path serverFile;
+    private final Properties clientProperties = new Properties();
+    private CommandProcess process;
+
+    KafkaBroker(Path directory) throws Exception {
+        this.directory = Files.createDirectories(directory);
+        List<Integer> ports = LoopbackPorts.findFreePorts(2);
+        serverFile = Files.writeString(directory.resolve("server.properties"), """
+process.roles=broker,controller
+node.id=1
+listeners=SASL_PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+controller.quorum.voters=1@127.0.0.1:%2$d
+controller.listener.names=CONTROLLER
+listener.security.protocol.map=SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
+inter.broker.listener.name=SASL_PLAINTEXT
+sasl.enabled.mechanisms=PLAIN
+sasl.mechanism.inter.broker.protocol=PLAIN
+listener.name.sasl_plaintext.plain.sasl.jaas.config=%4$s user_test="test";
+log.dirs=%3$s
+auto.create.topics.enable=false
+broker.heartbeat.interval.ms=200
+broker.session.timeout.ms=3000
+log.cleaner.dedupe.buffer.size=2097152
+offsets.topic.num.partitions=1
+offsets.topic.replication.factor=1
+transaction.state.log.num.partitions=1
+transaction.state.log.replication.factor=1
+transaction.state.log.min.isr=1
+""".formatted(
+                        ports.get(0), ports.get(1), directory.resolve("data"), LOGIN_MODULE));
+        String[] arguments = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + serverFile};
+        assertThat(StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream())))
+                .isZero();
+        clientProperties.putAll(Map.of(
+                "bootstrap.servers",
+                "127.0.0.1:" + ports.getFirst(),
+                "security.protocol",
+                "SASL_PLAINTEXT",
+                "sasl.mechanism",
+                "PLAIN",
+                "sasl.jaas.config",
+                LOGIN_MODULE + ";"));
+        try (Writer writer = Files.newBufferedWriter(getConfigFile())) {
+            clientProperties.store(writer, null);
+        }
+        startProcess();
+    }
+
+    Path getConfigFile() {
+        return directory.resolve("client.properties");
+    }
+
+    void crashAndRestart() throws Exception {
+        process.close();
+        startProcess();
+    }
+
+    Admin createAdmin() {
+        return Admin.create(clientProperties);
+    }
+
+    /** Returns once the topic is in the broker's metadata. */
+    void createTopic(String name, int partitionCount) throws Exception {
+        try (Admin admin = createAdmin()) {
+            admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
+                    .all()
+                    .get();
+            while (!admin.listTopics().names().get().contains(name)) {
+                Thread.sleep(20);
+            }
+        }
+    }
+
+    KafkaProducer<String, String> createProducer(Map<String, String> settings) {
+        return new KafkaProducer<>(addSettings(settings), new StringSerializer(), new StringSerializer());
+    }
+
+    /** Returns a consumer of the committed records of a topic that has one partition. */
+    KafkaConsumer<String, String> createConsumer(String topic) {
+        KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
+                addSettings(Map.of(
+                        "isolation.level",
+                        "read_committed",
+                        "auto.offset.reset",
+                        "earliest",
+                        "fetch.max.wait.ms",
+                        "50")),
+                new StringDeserializer(),
+                new StringDeserializer());
+        consumer.assign(List.of(new TopicPartition(topic, 0)));
+        return consumer;
+    }
+
+    @Override
+    public void close() {
+        process.close();
+    }
+
+    private Properties addSettings(Map<String, String> settings) {
+        Properties properties = new Properties();
+        properties.putAll(clientProperties);
+        properties.putAll(settings);
+        return properties;
+    }
+
+    private void startProcess() throws Exception {
+        process = new CommandProcess(directory, Kafka.class, serverFile);
+        process.waitForOutput("Kafka Server started");
+    }
+}

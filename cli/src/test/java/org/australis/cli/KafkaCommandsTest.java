@@ -1,0 +1,263 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.server.NodeServer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code ingest --topic} and {@code publish} against a real broker, with crashes of the commands, the broker and the node. */
+@Timeout(300)
+@SuppressWarnings("FutureReturnValueIgnored") // Each test checks that its records arrive.
+class KafkaCommandsTest extends SingleNodeFixture {
+    private static final int PARTITION_COUNT = 3;
+    private static final int ROUND_ROW_COUNT = 3000;
+
+    private static KafkaBroker broker;
+    private static String config;
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new KafkaBroker(directory.resolve("kafka"));
+        config = "--kafka-config=" + broker.getConfigFile();
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        broker.close();
+    }
+
+    @Test
+    void crashesOfIngestNeitherLoseNorRepeatARow() throws Exception {
+        createTable("crashed", 1, 2);
+        broker.createTopic("crashed", PARTITION_COUNT);
+        Object[] command = {"ingest", "crashed", "--topic=crashed", "--group=crashed", "--max-disorder=4s", config};
+        produceRound("crashed", 0);
+        try (CommandProcess ingest = startCommand(command)) {
+            readRecordUntil("crashed", 25);
+            node.close();
+            produceRound("crashed", 1);
+            ingest.waitForOutput("rows read " + 4 * ROUND_ROW_COUNT + ".*no acknowledgement");
+            assertThat(sumCommittedOffsets("crashed")).isLessThan(2L * ROUND_ROW_COUNT);
+        } finally {
+            node.close();
+            node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
+        }
+        try (CommandProcess _ = startCommand(command)) {
+            readRecordUntil("crashed", 55);
+            broker.crashAndRestart();
+            produceRound("crashed", 2);
+            while (sumCommittedOffsets("crashed") < 4L * ROUND_ROW_COUNT) {
+                Thread.sleep(50);
+            }
+            produceRound("crashed", 3);
+            readRecordUntil("crashed", 100);
+        }
+        runCommand(
+                        "ingest",
+                        "crashed",
+                        "--topic=crashed",
+                        "--group=crashed",
+                        "--max-disorder=4s",
+                        config,
+                        "--exit-at-end",
+                        "--close")
+                .assertSuccess();
+        assertThat(readRecord("crashed"))
+                .isEqualTo(IntStream.range(0, 8 * ROUND_ROW_COUNT)
+                        .map(index -> index / 2)
+                        .mapToObj(n -> (1 + n % 2) + "," + (11 + n % 2) + "," + n)
+                        .collect(Collectors.joining(" ")));
+        assertThat(sumCommittedOffsets("crashed")).isEqualTo(8L * ROUND_ROW_COUNT);
+    }
+
+    @Test
+    void markersAdvanceQuietPartitionsAndNoRecordIsDroppedSilently() throws Exception {
+        createTable("marked", 1, 2);
+        broker.createTopic("marked", 2);
+        Object[] command = {
+            "ingest",
+            "marked",
+            "--topic=marked",
+            "--group=marked",
+            "--marker={\"boundary\"",
+            "--all-streams",
+            "--exit-at-end",
+            config
+        };
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "marked"));
+                Admin admin = broker.createAdmin()) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("marked", 0, null, formatJson(2)))
+                    .get();
+            producer.abortTransaction();
+            producer.beginTransaction();
+            producer.send(
+                    new ProducerRecord<>("marked", 0, null, formatJson(100).replace(",", ",\n")));
+            producer.send(new ProducerRecord<>("marked", 0, "tombstone", null));
+            for (int partition = 0; partition < 2; partition++) {
+                producer.send(
+                        new ProducerRecord<>("marked", partition, null, "{\"boundary\": \"" + formatTime(8) + "\"}"));
+            }
+            producer.commitTransaction();
+            waitForTransactions(admin, "marked", 2);
+            runCommand(command).assertSuccess();
+            assertThat(readRecordUntil("marked", 8)).isEqualTo("1,11,100");
+
+            producer.beginTransaction();
+            long offset = producer.send(new ProducerRecord<>("marked", 1, null, formatJson(200)))
+                    .get()
+                    .offset();
+            producer.commitTransaction();
+            waitForTransactions(admin, "marked", 2);
+            runCommand(command).assertFailure("kafka:marked-1, offset " + offset + ", column 'ts': the row is late");
+            admin.deleteRecords(Map.of(new TopicPartition("marked", 1), RecordsToDelete.beforeOffset(offset + 1)))
+                    .all()
+                    .get();
+            runCommand(command).assertFailure("Kafka no longer has the records");
+        }
+    }
+
+    @Test
+    void theClockAdvancesEmptyPartitions() throws Exception {
+        createTable("idle", 1);
+        broker.createTopic("idle", 2);
+        try (CommandProcess _ =
+                startCommand("ingest", "idle", "--topic=idle", "--group=idle", "--max-lag=100ms", config)) {
+            assertThat(runCommand("export", "idle_rows", "--timeout=2m", "--until", Instant.now())
+                            .assertSuccess()
+                            .output())
+                    .contains(" of 0 rows");
+        }
+    }
+
+    @Test
+    void configurationErrorsNameTheirCause() throws Exception {
+        createTable("misconfigured", 1);
+        runCommand("ingest", "misconfigured", "--topic=absent", "--group=g", config)
+                .assertFailure("topic 'absent' does not exist");
+        runCommand("publish", "misconfigured_rows", "--topic=absent", config)
+                .assertFailure("topic 'absent' does not exist");
+        runCommand("ingest", "misconfigured", "--topic=absent", config).assertFailure("needs --group");
+        Path file = Files.writeString(
+                directory.resolve("wrong.properties"),
+                Files.readString(broker.getConfigFile()).replace("\"test\";", "\"wrong\";"));
+        runCommand("ingest", "misconfigured", "--topic=absent", "--group=g", "--kafka-config", file)
+                .assertFailure("Kafka: Authentication failed");
+    }
+
+    @Test
+    void crashesOfPublishNeitherLoseNorRepeatARow() throws Exception {
+        int rowCount = 30_000;
+        createTable("published", 1);
+        broker.createTopic("published", 1);
+        Object[] command = {"publish", "published_rows", "--topic=published", config};
+        List<String> values = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = broker.createConsumer("published");
+                Admin admin = broker.createAdmin()) {
+            for (int round = 0; round < 3; round++) {
+                try (CommandProcess publisher = startCommand(command)) {
+                    publisher.waitForOutput("publishing from");
+                    pollValues(consumer, values, round * rowCount);
+                    if (round == 1) {
+                        broker.crashAndRestart();
+                    }
+                    long endOffset =
+                            fetchEndOffset(admin, new TopicPartition("published", 0), IsolationLevel.READ_UNCOMMITTED);
+                    String rows = IntStream.range(round * rowCount, (round + 1) * rowCount)
+                            .mapToObj(n -> formatJson(2 * n))
+                            .collect(Collectors.joining("\n"));
+                    runWithInput(rows, "ingest", "published").assertSuccess();
+                    // The kill follows the first records of a transaction.
+                    while (fetchEndOffset(admin, new TopicPartition("published", 0), IsolationLevel.READ_UNCOMMITTED)
+                            <= endOffset + 1) {
+                        Thread.sleep(1);
+                    }
+                }
+            }
+            runWithInput("", "ingest", "published", "--close").assertSuccess();
+            runCommand(command).assertSuccess();
+            assertThat(runCommand(command).assertSuccess().errors()).contains("published 0 records");
+            pollValues(consumer, values, 3 * rowCount);
+        }
+        assertThat(values)
+                .isEqualTo(IntStream.range(0, 3 * rowCount)
+                        .mapToObj(n -> "{\"id\":1,\"site\":11,\"n\":" + 2 * n + "}")
+                        .toList());
+    }
+
+    private static void pollValues(KafkaConsumer<String, String> consumer, List<String> values, int expectedCount) {
+        while (values.size() < expectedCount) {
+            consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+        }
+    }
+
+    /** Sends 30 s of rows, each twice, shuffled within blocks of 3 s, and to random partitions. */
+    private static void produceRound(String topic, int round) {
+        Random random = new Random(round);
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            for (int first = round * ROUND_ROW_COUNT; first < (round + 1) * ROUND_ROW_COUNT; first += 300) {
+                List<Integer> block = new ArrayList<>(
+                        IntStream.range(2 * first, 2 * first + 600).boxed().toList());
+                Collections.shuffle(block, random);
+                block.forEach(index -> producer.send(
+                        new ProducerRecord<>(topic, random.nextInt(PARTITION_COUNT), null, formatJson(index / 2))));
+            }
+        }
+    }
+
+    private static String formatJson(int n) {
+        return "{\"ts\":\"" + formatTime(n / 100.0) + "\",\"id\":" + (1 + n % 2) + ",\"n\":" + n + "}";
+    }
+
+    private static long sumCommittedOffsets(String group) throws Exception {
+        try (Admin admin = broker.createAdmin()) {
+            return admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get().values().stream()
+                    .mapToLong(OffsetAndMetadata::offset)
+                    .sum();
+        }
+    }
+
+    /** A commit returns before its markers are written to the partitions. */
+    private static void waitForTransactions(Admin admin, String topic, int partitionCount) throws Exception {
+        for (int index = 0; index < partitionCount; index++) {
+            TopicPartition partition = new TopicPartition(topic, index);
+            while (fetchEndOffset(admin, partition, IsolationLevel.READ_COMMITTED)
+                    < fetchEndOffset(admin, partition, IsolationLevel.READ_UNCOMMITTED)) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    private static long fetchEndOffset(Admin admin, TopicPartition partition, IsolationLevel level) throws Exception {
+        return admin.listOffsets(Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(level))
+                .partitionResult(partition)
+                .get()
+                .offset();
+    }
+}

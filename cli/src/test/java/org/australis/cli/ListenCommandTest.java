@@ -1,0 +1,145 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import org.australis.connectors.listen.ListenAddress;
+import org.australis.runtime.security.ClusterCredentials;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code ingest --listen} on loopback. */
+@Timeout(180)
+class ListenCommandTest extends SingleNodeFixture {
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+    @Test
+    void tcpWaitsForTheMarkerOfEachSenderAndSurvivesBadConnections() throws Exception {
+        createTable("tcp", 1, 2);
+        Path rejects = directory.resolve("tcp.jsonl");
+        try (CommandProcess ingest = startCommand(
+                "ingest",
+                "tcp",
+                "--listen=0",
+                "--senders=2",
+                "--marker=#end",
+                "--on-error=skip",
+                "--rejects",
+                rejects)) {
+            int port = waitForPort(ingest);
+            sendText(new Socket(LOOPBACK, port), "POST / HTTP/1.1\r\n\r\n" + formatRows("1,1,99"));
+            ingest.waitForOutput("refused connection.*HTTP request");
+            sendText(
+                    new Socket(LOOPBACK, port),
+                    formatRows("3,1,30") + "#end " + formatTime(4) + "\n" + formatTime(5) + ",1,5");
+            ingest.waitForOutput("no line terminator");
+            sendText(
+                    new Socket(LOOPBACK, port),
+                    "{\"ts\":\"" + formatTime(1) + "\",\"id\":2,\"n\":10}\n#end " + formatTime(4) + "\n");
+            assertThat(readRecordUntil("tcp", 4)).isEqualTo("2,12,10 1,11,30");
+            sendText(new Socket(LOOPBACK, port), formatRows("2,1,20"));
+            ingest.waitForOutput("the row is late");
+            assertThat(rejects).content().hasLineCount(2).contains("00:00:02,1,20");
+        }
+    }
+
+    @Test
+    void udpRowsThatWaitForABoundarySurviveAFailedRun() throws Exception {
+        createTable("udp", 1);
+        try (CommandProcess ingest = startCommand("ingest", "udp", "--listen=udp://0", "--columns=ts,n");
+                DatagramSocket socket = new DatagramSocket(0, LOOPBACK)) {
+            socket.connect(LOOPBACK, waitForPort(ingest));
+            sendDatagram(socket, formatTime(2) + " 20\n" + formatTime(1) + " 10");
+            sendDatagram(socket, formatTime(5) + " 50\n");
+            assertThat(readRecordUntil("udp", 4)).isEqualTo("1,11,10 1,11,20");
+            sendDatagram(socket, formatTime(3) + " 30");
+            ingest.waitForOutput("line 4, column 'ts': the row is late");
+            assertThat(ingest.waitForExit()).isOne();
+        }
+        runWithInput("", "ingest", "udp", "--close").assertSuccess();
+        assertThat(readRecord("udp")).isEqualTo("1,11,10 1,11,20 1,11,50");
+    }
+
+    @Test
+    void tlsReadsOnlySendersWithATrustedCertificate() throws Exception {
+        createTable("tls", 1);
+        ClusterCredentials credentials = new ClusterCredentials(directory.resolve("authority"));
+        CommandResult.runCommand("init", "--tls", "--nodes-per-region=2", "--cluster", credentials.directory())
+                .assertSuccess();
+        Path authority = credentials.getAuthorityCertificateFile();
+        JdkSslContext sender = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(authority.toFile())
+                .keyManager(
+                        credentials.getNodeCertificateFile("r01-n02").toFile(),
+                        credentials.getNodeKeyFile("r01-n02").toFile())
+                .build();
+        try (CommandProcess ingest = startCommand(
+                "ingest",
+                "tls",
+                "--listen=tls://0",
+                "--listen-ca",
+                authority,
+                "--listen-cert",
+                credentials.getNodeCertificateFile("r01-n01"),
+                "--listen-key",
+                credentials.getNodeKeyFile("r01-n01"))) {
+            int port = waitForPort(ingest);
+            try (Socket anonymous =
+                    credentials.createHttpClientContext().getSocketFactory().createSocket(LOOPBACK, port)) {
+                assertThatThrownBy(() -> {
+                            anonymous
+                                    .getOutputStream()
+                                    .write(formatRows("1,1,99").getBytes(StandardCharsets.UTF_8));
+                            anonymous.getInputStream().readAllBytes();
+                        })
+                        .isInstanceOf(IOException.class);
+            }
+            ingest.waitForOutput("refused connection");
+            try (Socket trusted = sender.context().getSocketFactory().createSocket(LOOPBACK, port)) {
+                trusted.getOutputStream().write(formatRows("1,1,10", "9,1,90").getBytes(StandardCharsets.UTF_8));
+                assertThat(readRecordUntil("tls", 8)).isEqualTo("1,11,10");
+            }
+        }
+    }
+
+    @Test
+    void anAddressIsLoopbackUnlessItIsTls() {
+        assertThat(List.of("9000", ":9000", "udp://9000", "udp://:9000", "tcp://[::1]:9000", "tls://9000"))
+                .allMatch(text -> ListenAddress.parseAddress(text)
+                        .socketAddress()
+                        .getAddress()
+                        .isLoopbackAddress());
+        for (String text : List.of("0.0.0.0:9000", "udp://[::]:9000")) {
+            assertThatThrownBy(() -> ListenAddress.parseAddress(text)).hasMessageContaining("use tls://");
+        }
+        assertThat(ListenAddress.parseAddress("tls://0.0.0.0:9000").protocol()).isEqualTo(ListenAddress.Protocol.TLS);
+        assertThatThrownBy(() -> ListenAddress.parseAddress("70000")).hasMessageContaining("is not valid");
+    }
+
+    private static int waitForPort(CommandProcess ingest) throws IOException, InterruptedException {
+        return Integer.parseInt(
+                ingest.waitForOutput("listening on \\S+:(\\d+)\n").group(1));
+    }
+
+    private static void sendText(Socket socket, String text) throws IOException {
+        try (socket) {
+            socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    private static void sendDatagram(DatagramSocket socket, String text) throws IOException {
+        socket.send(new DatagramPacket(text.getBytes(StandardCharsets.UTF_8), text.length()));
+    }
+}

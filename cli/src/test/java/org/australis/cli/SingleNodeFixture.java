@@ -1,0 +1,108 @@
+package org.australis.cli;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.server.NodeServer;
+import org.australis.testkit.LoopbackPorts;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs commands against a node in this JVM. Each test has its own table. */
+abstract class SingleNodeFixture {
+    @TempDir
+    static Path directory;
+
+    static NodeServer node;
+
+    @BeforeAll
+    static void startNode() throws IOException {
+        runCommand(
+                        "init",
+                        "--nodes-per-region",
+                        1,
+                        "--first-port",
+                        LoopbackPorts.findFreePorts(2).getFirst())
+                .assertSuccess();
+        node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
+    }
+
+    @AfterAll
+    static void stopNode() {
+        node.close();
+    }
+
+    /** Starts a command in a JVM of its own. */
+    static CommandProcess startCommand(Object... arguments) throws IOException {
+        return new CommandProcess(
+                directory,
+                Main.class,
+                Stream.concat(Arrays.stream(arguments), Stream.of("--cluster", directory))
+                        .toArray());
+    }
+
+    /** Waits until the record is stable up to {@code second}, and returns it. */
+    static String readRecordUntil(String table, int second) {
+        CommandResult result = runCommand(
+                "subscribe", table + "_rows", "--stable-only", "--format=csv", "--until", formatTime(second));
+        return result.assertSuccess().output().lines().skip(1).collect(Collectors.joining(" "));
+    }
+
+    static String formatTime(double second) {
+        return Instant.parse("2027-01-01T00:00:00Z")
+                .plusMillis(Math.round(second * 1000))
+                .toString();
+    }
+
+    /** Stream N has site 10 + N. */
+    static void createTable(String name, int... streams) {
+        String sql = "CREATE TABLE " + name + " (ts TIMESTAMP(6), id INT NOT NULL, site INT NOT NULL, n INT)"
+                + " WITH (stream_column = 'id', site_column = 'site');"
+                + Arrays.stream(streams)
+                        .mapToObj(
+                                id -> "CREATE STREAM '" + id + "' INTO " + name + " WITH (site = '" + (10 + id) + "');")
+                        .collect(Collectors.joining())
+                + "CREATE QUERY " + name + "_rows WITH (replicas = 1) AS SELECT id, site, n FROM " + name;
+        runCommand("sql", "-e", sql).assertSuccess();
+    }
+
+    static String readRecord(String table) {
+        CommandResult result = runCommand("subscribe", table + "_rows", "--stable-only", "--format", "csv");
+        return result.assertSuccess().output().lines().skip(1).collect(Collectors.joining(" "));
+    }
+
+    /** Each row is "second,id,n". */
+    static String formatRows(String... rows) {
+        return Arrays.stream(rows)
+                .map(row -> "2027-01-01 00:00:0" + row + "\n")
+                .collect(Collectors.joining("", "ts,id,n\n", ""));
+    }
+
+    static Path writeFile(String... rows) throws IOException {
+        return Files.writeString(Files.createTempFile(directory, "input", ".csv"), formatRows(rows));
+    }
+
+    static CommandResult runWithInput(String text, Object... arguments) {
+        InputStream standardInput = System.in;
+        System.setIn(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+        try {
+            return runCommand(arguments);
+        } finally {
+            System.setIn(standardInput);
+        }
+    }
+
+    static CommandResult runCommand(Object... arguments) {
+        return CommandResult.runCommand(Stream.concat(Arrays.stream(arguments), Stream.of("--cluster", directory))
+                .toArray());
+    }
+}

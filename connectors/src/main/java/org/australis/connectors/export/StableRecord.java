@@ -1,0 +1,89 @@
+package org.australis.connectors.export;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.australis.client.AustralisClient;
+import org.australis.client.Subscriber;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.core.value.Values;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.admin.ClusterStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The stable record of one query. */
+public final class StableRecord {
+    private final AustralisClient client;
+    private final QueryDescription query;
+    private final Duration timeout;
+
+    /** Gets rows in the order of the record. */
+    public interface RowSink {
+        void writeRows(Batch rows) throws IOException;
+    }
+
+    /** Reading fails after {@code timeout} without a stable span. */
+    public StableRecord(AustralisClient client, String queryName, Duration timeout) {
+        this.client = client;
+        this.timeout = timeout;
+        query = client.describeQuery(queryName);
+    }
+
+    public QueryDescription getQuery() {
+        return query;
+    }
+
+    /** Returns the stable frontier of the replica on {@code node}, or of the most advanced replica if that is null. */
+    public long fetchFrontier(@Nullable String node) {
+        if (node != null && !query.outputNodes().contains(node)) {
+            throw AustralisException.invalid(
+                    "node " + Values.quoteText(node) + " has no replica of the record of query " + query.name()
+                            + "; its replicas are on " + query.outputNodes());
+        }
+        return client.getStatus(query.name()).queries().stream()
+                .flatMap(status -> status.fragments().stream())
+                .filter(replica -> replica.queryId() == query.id()
+                        && replica.stage() == query.outputStage()
+                        && (node == null || replica.node().equals(node)))
+                .mapToLong(ClusterStatus.FragmentStatus::stableFrontier)
+                .max()
+                .orElseThrow(() -> new AustralisException(
+                        AustralisException.Code.UNAVAILABLE, "no replica of " + describeRecord(node) + " answers"));
+    }
+
+    /** Reads {@code [from, until)} from the replica on {@code node}, or from any if that is null. */
+    public RecordDigest readSpan(long from, long until, @Nullable String node, RowSink sink) throws IOException {
+        if (Math.max(from, query.start()) >= until) {
+            return new RecordDigest(until, until, 0, 0);
+        }
+        try (Subscriber subscriber = node == null
+                ? client.subscribe(query.name(), from)
+                : client.subscribeToReplica(query.name(), from, node)) {
+            RecordDigest digest = null;
+            long progressNanos = System.nanoTime();
+            while (digest == null || digest.to() < until) {
+                if (subscriber.next() instanceof QueryEvent.Stable(long start, long end, Batch allRows)) {
+                    Batch rows = allRows.slice(start, until);
+                    sink.writeRows(rows);
+                    digest = (digest != null ? digest : new RecordDigest(Math.min(start, until), start, 0, 0))
+                            .addRows(rows, Math.min(end, until));
+                    progressNanos = System.nanoTime();
+                } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {
+                    throw new AustralisException(
+                            AustralisException.Code.UNAVAILABLE,
+                            describeRecord(node) + " has had no stable output after "
+                                    + Timestamps.format(digest == null ? from : digest.to()) + " for "
+                                    + Durations.formatDuration(timeout.toNanos()));
+                }
+            }
+            return digest;
+        }
+    }
+
+    private String describeRecord(@Nullable String node) {
+        return "query " + query.name() + (node == null ? "" : " on node " + node);
+    }
+}

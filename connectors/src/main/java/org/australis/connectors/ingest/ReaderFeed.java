@@ -1,0 +1,85 @@
+package org.australis.connectors.ingest;
+
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.connectors.input.InputReader;
+import org.australis.connectors.input.ReadActivity;
+import org.australis.connectors.input.Rejection;
+import org.australis.connectors.input.RowChunk;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/** The feed of files, standard input or a listener. */
+final class ReaderFeed implements RowFeed {
+    /** A reader that stays idle this long has read what had arrived before. It exceeds the poll interval of a followed file. */
+    private static final long MIN_IDLE_NANOS = 45 * Timestamps.MILLISECOND;
+
+    private final InputReader reader;
+    private final BoundaryOptions options;
+
+    /** Null for files, which are read whole and so have no late rows. */
+    private final @Nullable DisorderFilter filter;
+
+    private long latestMarker = Timestamps.BEGINNING;
+    private long idlePeriod = ReadActivity.BUSY;
+    private long idleCheckNanos = System.nanoTime();
+    private long clockBoundary = Timestamps.BEGINNING;
+
+    /** The clock applies from then on, so that a sender has time to connect. */
+    private final long clockStartNanos;
+
+    ReaderFeed(InputReader reader, @Nullable DisorderFilter filter, BoundaryOptions options) {
+        this.reader = reader;
+        this.filter = filter;
+        this.options = options;
+        clockStartNanos = System.nanoTime()
+                + Objects.requireNonNullElse(options.maxLag(), Duration.ZERO).toNanos();
+    }
+
+    @Override
+    public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
+        RowChunk chunk = Objects.requireNonNullElse(reader.pollChunk(timeoutNanos), RowChunk.EMPTY);
+        if (filter == null) {
+            latestMarker = Math.max(latestMarker, chunk.getMarker().orElse(Timestamps.BEGINNING));
+            chunk.getRejections().forEach(rejections);
+            return chunk.getRows();
+        }
+        Batch rows = filter.filterRows(chunk, rejections);
+        followClock(filter);
+        return rows;
+    }
+
+    @Override
+    public long getBoundary() {
+        if (filter != null) {
+            return filter.getBoundary();
+        }
+        return reader.hasEnded() ? latestMarker : Timestamps.BEGINNING;
+    }
+
+    @Override
+    public boolean hasEnded() {
+        return reader.hasEnded();
+    }
+
+    @Override
+    public void close() {
+        reader.close();
+    }
+
+    /** The clock never passes a backlog: a reading counts only if no input arrives until the next one. */
+    private void followClock(DisorderFilter target) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - idleCheckNanos >= MIN_IDLE_NANOS && nowNanos - clockStartNanos >= 0) {
+            long period = reader.getIdlePeriod();
+            if (period != ReadActivity.BUSY && period == idlePeriod) {
+                target.advanceBoundary(clockBoundary, DisorderFilter.CLOCK_ORIGIN);
+            }
+            idlePeriod = period;
+            clockBoundary = options.computeClockBoundary();
+            idleCheckNanos = System.nanoTime();
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package org.australis.connectors.ingest;
+
+import java.util.function.Consumer;
+import org.australis.connectors.input.InputLayout;
+import org.australis.connectors.input.Rejection;
+import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.TableDefinition;
+
+/** Rows that are ready to be sorted, and the boundary that they have reached. One thread may call it. */
+public interface RowFeed extends AutoCloseable {
+    /** Starts a feed for a table. */
+    interface Factory {
+        RowFeed openFeed(TableDefinition table, InputLayout layout, StreamAssigner streams);
+    }
+
+    /** Returns the next rows, which may be none, and passes on the bad and late ones. */
+    Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException;
+
+    /** Returns the time before which all rows have been returned. */
+    long getBoundary();
+
+    boolean hasEnded();
+
+    /** Tells the feed that the cluster has acknowledged all of its rows before {@code boundary}. */
+    default void recordAcknowledgement(long boundary) {}
+
+    /** Called once the feed has ended and all of its rows are acknowledged. */
+    default void finishInput() {}
+
+    @Override
+    void close();
+}

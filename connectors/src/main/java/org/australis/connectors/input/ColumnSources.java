@@ -1,0 +1,58 @@
+package org.australis.connectors.input;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Which field or {@code set} expression supplies each column of a table. Thread-safe. */
+final class ColumnSources {
+    final ConversionRules rules;
+    final int fieldCount;
+    final DataType[] types;
+    final @Nullable Assignments assignments;
+
+    /** For each column, the index of its expression or else of its field. The other is -1, and both may be. */
+    final int[] expressionIndexes;
+
+    final int[] fieldIndexes;
+
+    ColumnSources(Input input, ConversionRules rules, FieldNames names) {
+        this.rules = rules;
+        fieldCount = names.size();
+        validateNames(input, rules.table(), rules.layout(), names);
+        try {
+            assignments =
+                    rules.layout().assignments().isEmpty() ? null : new Assignments(rules, names, input.filename());
+        } catch (AustralisException exception) {
+            throw AustralisException.invalid(
+                    input.name() + ": " + exception.getMessage() + "; the fields are " + names);
+        }
+        List<Field> columns = rules.table().schema().fields();
+        List<Integer> assignedColumns = assignments == null ? List.of() : assignments.getColumnIndexes();
+        types = columns.stream().map(Field::type).toArray(DataType[]::new);
+        expressionIndexes =
+                IntStream.range(0, columns.size()).map(assignedColumns::indexOf).toArray();
+        fieldIndexes = columns.stream()
+                .mapToInt(column -> rules.layout().isAssigned(column.name()) ? -1 : names.findIndex(column.name()))
+                .toArray();
+    }
+
+    private static void validateNames(Input input, TableDefinition table, InputLayout layout, FieldNames names) {
+        List<String> missingColumns = names.listMissingColumns(table, layout);
+        if (!missingColumns.isEmpty()) {
+            throw AustralisException.invalid(
+                    input.name() + ": neither the columns option nor the set option names column '"
+                            + String.join("', '", missingColumns) + "' of table '" + table.name() + "'");
+        }
+        for (String name : names.listUsedFields(table, layout)) {
+            if (names.isRepeated(name)) {
+                throw AustralisException.invalid(input.name() + ": several fields are named " + Values.quoteText(name));
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package org.australis.connectors.input;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.apache.parquet.column.ColumnReader;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.Float16LogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.IntervalLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.australis.core.AustralisException;
+import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes one column of a Parquet file to the Java classes of {@link Values}. */
+final class ParquetDecoder {
+    private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+
+    private final String name;
+
+    private final Function<ColumnReader, Object> decoder;
+    private final NullMarker nullMarker;
+
+    ParquetDecoder(Type type, NullMarker nullMarker) {
+        name = type.getName();
+
+        this.nullMarker = nullMarker;
+
+        if (!type.isPrimitive()
+                || type.isRepetition(Type.Repetition.REPEATED)
+                || type.getLogicalTypeAnnotation() instanceof IntervalLogicalTypeAnnotation) {
+            throw AustralisException.invalid("field " + Values.quoteText(name)
+                    + " is a list, map, struct or interval; expected a number, Boolean, text or a time");
+        }
+        decoder = createDecoder(type.asPrimitiveType());
+    }
+
+    @Nullable
+    Object[] readValues(ColumnReader reader, int rowCount) {
+        @Nullable Object[] values = new Object[rowCount];
+        int presentLevel = reader.getDescriptor().getMaxDefinitionLevel();
+        for (int row = 0; row < rowCount; row++) {
+            if (reader.getCurrentDefinitionLevel() == presentLevel) {
+                Object value = decoder.apply(reader);
+                values[row] = nullMarker.matchesValue(value) ? null : value;
+            }
+            reader.consume();
+        }
+        return values;
+    }
+
+    private Function<ColumnReader, Object> createDecoder(PrimitiveType type) {
+        PrimitiveTypeName physicalType = type.getPrimitiveTypeName();
+        boolean isInt32 = physicalType == PrimitiveTypeName.INT32;
+        ToLongFunction<ColumnReader> integers = isInt32 ? ColumnReader::getInteger : ColumnReader::getLong;
+        return switch (type.getLogicalTypeAnnotation()) {
+            case TimestampLogicalTypeAnnotation timestamp ->
+                reader -> Instant.EPOCH.plus(reader.getLong(), convertUnit(timestamp.getUnit()));
+            case TimeLogicalTypeAnnotation time ->
+                reader -> Duration.of(integers.applyAsLong(reader), convertUnit(time.getUnit()));
+            case DateLogicalTypeAnnotation _ -> reader -> Instant.EPOCH.plus(Duration.ofDays(reader.getInteger()));
+            case DecimalLogicalTypeAnnotation decimal
+            when isInt32 || physicalType == PrimitiveTypeName.INT64 ->
+                reader -> BigDecimal.valueOf(integers.applyAsLong(reader), decimal.getScale());
+            case DecimalLogicalTypeAnnotation decimal ->
+                reader -> new BigDecimal(new BigInteger(reader.getBinary().getBytes()), decimal.getScale());
+            case IntLogicalTypeAnnotation integer
+            when !integer.isSigned() && isInt32 -> reader -> Integer.toUnsignedLong(reader.getInteger());
+            case IntLogicalTypeAnnotation integer
+            when !integer.isSigned() -> reader -> new BigDecimal(Long.toUnsignedString(reader.getLong()));
+            case Float16LogicalTypeAnnotation _ ->
+                reader -> (double) Float.float16ToFloat(
+                        readBuffer(reader, ByteOrder.LITTLE_ENDIAN).getShort());
+            case UUIDLogicalTypeAnnotation _ ->
+                reader -> {
+                    ByteBuffer bytes = readBuffer(reader, ByteOrder.BIG_ENDIAN);
+                    return new UUID(bytes.getLong(), bytes.getLong()).toString();
+                };
+            case null, default -> createPhysicalDecoder(physicalType);
+        };
+    }
+
+    private Function<ColumnReader, Object> createPhysicalDecoder(PrimitiveTypeName type) {
+        return switch (type) {
+            case BOOLEAN -> ColumnReader::getBoolean;
+            case INT32 -> ColumnReader::getInteger;
+            case INT64 -> ColumnReader::getLong;
+            case FLOAT -> reader -> (double) reader.getFloat();
+            case DOUBLE -> ColumnReader::getDouble;
+            case BINARY, FIXED_LEN_BYTE_ARRAY -> this::readText;
+            case INT96 ->
+                reader -> {
+                    ByteBuffer bytes = readBuffer(reader, ByteOrder.LITTLE_ENDIAN);
+                    return Instant.EPOCH
+                            .plusNanos(bytes.getLong())
+                            .plus(Duration.ofDays(bytes.getInt() - JULIAN_DAY_OF_EPOCH));
+                };
+        };
+    }
+
+    private String readText(ColumnReader reader) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(reader.getBinary().toByteBuffer())
+                    .toString();
+        } catch (CharacterCodingException exception) {
+            throw AustralisException.invalid("field " + Values.quoteText(name) + " is not valid UTF-8");
+        }
+    }
+
+    private static ByteBuffer readBuffer(ColumnReader reader, ByteOrder order) {
+        return ByteBuffer.wrap(reader.getBinary().getBytes()).order(order);
+    }
+
+    private static ChronoUnit convertUnit(LogicalTypeAnnotation.TimeUnit unit) {
+        return switch (unit) {
+            case MILLIS -> ChronoUnit.MILLIS;
+            case MICROS -> ChronoUnit.MICROS;
+            case NANOS -> ChronoUnit.NANOS;
+        };
+    }
+}

@@ -1,0 +1,18 @@
+package org.australis.connectors.kafka;
+
+import java.util.List;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+
+/** Turns the events of a subscription into Kafka records. Its state is stored in the transaction of those records. */
+interface EventEncoder {
+    /** The key and value of a record. */
+    record Message(String key, byte[] value) {}
+
+    /** Returns the result time from which to subscribe. */
+    long getResumeTime();
+
+    List<Message> encodeEvent(QueryDescription query, QueryEvent event);
+
+    byte[] saveState();
+}

@@ -1,0 +1,32 @@
+package org.australis.connectors.kafka;
+
+import java.util.function.Consumer;
+import org.australis.connectors.ingest.BoundaryOptions;
+import org.australis.connectors.ingest.RowFeed;
+import org.australis.connectors.input.InputLayout;
+import org.australis.connectors.input.MessageConverter;
+import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.schema.TableDefinition;
+
+/**
+ * A topic to ingest.
+ *
+ * @param group the consumer group that stores the offsets
+ * @param exitsAtEnd whether the input ends with the records that the topic has at the start
+ */
+public record KafkaInput(
+        KafkaSettings settings,
+        String topic,
+        String group,
+        boolean exitsAtEnd,
+        BoundaryOptions boundaries,
+        Consumer<String> messages)
+        implements RowFeed.Factory {
+    @Override
+    public RowFeed openFeed(TableDefinition table, InputLayout layout, StreamAssigner streams) {
+        return new KafkaFeed(
+                this,
+                MessageConverter.createFactory(topic, table, layout, streams),
+                () -> boundaries.createFilter(table, layout));
+    }
+}

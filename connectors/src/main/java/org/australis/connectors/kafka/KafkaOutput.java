@@ -1,0 +1,17 @@
+package org.australis.connectors.kafka;
+
+/**
+ * What is published, and where.
+ *
+ * @param from the first result time, unless an earlier run has published some
+ * @param publishesChanges whether the records are changes of alerts, and not stable rows
+ * @param transactionalId identifies this output across runs
+ */
+public record KafkaOutput(
+        KafkaSettings settings,
+        String query,
+        long from,
+        boolean publishesChanges,
+        String topic,
+        String stateTopic,
+        String transactionalId) {}

@@ -1,0 +1,120 @@
+package org.australis.connectors.kafka;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.australis.client.AustralisClient;
+import org.australis.client.Subscriber;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes a query's output exactly once: each transaction has some records, and the state from which to resume after them. */
+public final class KafkaPublisher {
+    private static final long MAX_TRANSACTION_NANOS = 200 * Timestamps.MILLISECOND;
+
+    /** Without records, the state is stored this often, so that it stays within the query's retention. */
+    private static final long IDLE_COMMIT_INTERVAL_NANOS = 10 * Timestamps.SECOND;
+
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final AustralisClient client;
+    private final KafkaOutput output;
+    private final Consumer<String> messages;
+    private final StateTopic stateTopic;
+    private boolean hasConnected;
+    private long committedRecordCount;
+
+    public KafkaPublisher(AustralisClient client, KafkaOutput output, Consumer<String> messages) {
+        this.client = client;
+        this.output = output;
+        this.messages = line -> messages.accept(output.query() + ": " + line);
+        stateTopic = new StateTopic(output);
+    }
+
+    /** Returns when the query's output has ended. After an outage of Kafka it recovers as it would after a crash. */
+    public void publishOutput() throws InterruptedException {
+        while (true) {
+            KafkaProducer<byte[], byte[]> producer = output.settings().createProducer(output.transactionalId());
+            try {
+                producer.initTransactions();
+                hasConnected = true;
+                publishEvents(producer, createEncoder(stateTopic.loadState()));
+                messages.accept("the output has ended; published " + committedRecordCount + " records");
+                return;
+            } catch (KafkaException exception) {
+                if (!hasConnected || !isTransient(exception)) {
+                    throw exception;
+                }
+                messages.accept("Kafka: " + exception.getMessage() + "; retrying");
+            } finally {
+                producer.close(Duration.ZERO);
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private EventEncoder createEncoder(byte @Nullable [] state) {
+        return new StableRowEncoder(output.from(), state);
+    }
+
+    /** A transaction ends before each wait for an event, since consumers cannot read past an open one. */
+    private void publishEvents(KafkaProducer<byte[], byte[]> producer, EventEncoder encoder) {
+        if (encoder.getResumeTime() == Timestamps.END) {
+            return;
+        }
+        messages.accept(
+                "publishing from " + Timestamps.format(encoder.getResumeTime()) + " to topic '" + output.topic() + "'");
+        try (Subscriber subscriber = client.subscribe(output.query(), encoder.getResumeTime())) {
+            long commitNanos = System.nanoTime();
+            while (subscriber.hasNext()) {
+                List<EventEncoder.Message> records = encodeQueuedEvents(subscriber, encoder);
+                if (!records.isEmpty()
+                        || encoder.getResumeTime() == Timestamps.END
+                        || System.nanoTime() - commitNanos >= IDLE_COMMIT_INTERVAL_NANOS) {
+                    commitRecords(producer, records, encoder.saveState());
+                    commitNanos = System.nanoTime();
+                }
+            }
+        }
+    }
+
+    private static List<EventEncoder.Message> encodeQueuedEvents(Subscriber subscriber, EventEncoder encoder) {
+        List<EventEncoder.Message> records = new ArrayList<>();
+        long startNanos = System.nanoTime();
+        do {
+            QueryEvent event = subscriber.next();
+            if (!(event instanceof QueryEvent.Status)) {
+                records.addAll(encoder.encodeEvent(subscriber.getQuery(), event));
+            }
+        } while (subscriber.hasQueuedEvent() && System.nanoTime() - startNanos < MAX_TRANSACTION_NANOS);
+        return records;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send has failed.
+    private void commitRecords(
+            KafkaProducer<byte[], byte[]> producer, List<EventEncoder.Message> records, byte[] state) {
+        producer.beginTransaction();
+        for (EventEncoder.Message message : records) {
+            producer.send(new ProducerRecord<>(
+                    output.topic(), message.key().getBytes(StandardCharsets.UTF_8), message.value()));
+        }
+        producer.send(stateTopic.createRecord(state));
+        producer.commitTransaction();
+        committedRecordCount += records.size();
+    }
+
+    /** Being fenced is not transient: two publishers that retried would fence each other forever. */
+    private static boolean isTransient(Throwable error) {
+        return error instanceof RetriableException
+                || error instanceof TopicExistsException
+                || (error.getCause() != null && isTransient(error.getCause()));
+    }
+}

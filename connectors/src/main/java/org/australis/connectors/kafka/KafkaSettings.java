@@ -1,0 +1,88 @@
+package org.australis.connectors.kafka;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Properties;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
+
+/** The user's client properties. It creates the clients, with the settings on which exactly-once delivery depends. */
+public final class KafkaSettings {
+    static final int MAX_RECORD_BYTES = 16 << 20;
+    private static final String BROKERS = "bootstrap.servers";
+    private static final Map<String, String> DEFAULTS = Map.of(
+            "client.id", "australis",
+            "default.api.timeout.ms", "30000",
+            "metadata.max.age.ms", "5000",
+            "max.poll.records", "8192",
+            // A request for end offsets waits behind a fetch on the same connection.
+            "fetch.max.wait.ms", "50",
+            "receive.buffer.bytes", "-1",
+            "max.request.size", String.valueOf(MAX_RECORD_BYTES),
+            "batch.size", "262144");
+
+    private final Map<String, Object> properties = new HashMap<>(DEFAULTS);
+
+    /** {@code brokers} takes precedence over {@code bootstrap.servers} in {@code file}. */
+    public KafkaSettings(@Nullable String brokers, @Nullable Path file) throws IOException {
+        if (file != null) {
+            Properties loaded = new Properties();
+            try (Reader reader = Files.newBufferedReader(file)) {
+                loaded.load(reader);
+            } catch (CharacterCodingException | IllegalArgumentException exception) {
+                throw AustralisException.invalid(file + " is not a Java properties file in UTF-8: " + exception);
+            }
+            // Kafka ignores unknown keys, so a byte order mark before security.protocol would turn off TLS.
+            loaded.stringPropertyNames()
+                    .forEach(key -> properties.put(key.replace("\uFEFF", ""), loaded.getProperty(key)));
+        }
+        if (brokers != null) {
+            properties.put(BROKERS, brokers);
+        }
+        if (!properties.containsKey(BROKERS)) {
+            throw AustralisException.invalid(
+                    "no broker is given; pass --brokers, or set " + BROKERS + " in --kafka-config");
+        }
+    }
+
+    /** Returns {@code option} if it is not null, or else the property {@code key}, or null. */
+    public @Nullable String selectValue(@Nullable String option, String key) {
+        return option != null ? option : (String) properties.get(key);
+    }
+
+    /** Returns a consumer of committed records that neither commits nor resets an offset by itself. */
+    KafkaConsumer<byte[], byte[]> createConsumer(@Nullable String group) {
+        Map<String, Object> config = new HashMap<>(properties);
+        config.compute("group.id", (_, _) -> group);
+        config.putAll(Map.of(
+                "enable.auto.commit",
+                "false",
+                "auto.offset.reset",
+                "none",
+                "isolation.level",
+                "read_committed",
+                "allow.auto.create.topics",
+                "false"));
+        return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    KafkaProducer<byte[], byte[]> createProducer(String transactionalId) {
+        Map<String, Object> config = new HashMap<>(properties);
+        config.putAll(Map.of("transactional.id", transactionalId, "enable.idempotence", "true", "acks", "all"));
+        return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    Admin createAdmin() {
+        return Admin.create(properties);
+    }
+}

@@ -1,0 +1,50 @@
+package org.australis.connectors.kafka;
+
+import java.util.Arrays;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Values;
+
+/**
+ * Where reading a partition resumes. It is stored as the group's committed offset and its metadata.
+ *
+ * @param position every row before its offset is acknowledged
+ * @param readOffset a row before it whose time is before {@code acknowledgedTime} is acknowledged too; a later one is late
+ */
+record PartitionCheckpoint(Position position, long readOffset, long acknowledgedTime) {
+    private static final String FORMAT_NAME = "australis/";
+    private static final String FORMAT = FORMAT_NAME + "1";
+
+    /** An offset, and the state of the disorder filter before the record that has it. */
+    record Position(long offset, long latestTime, long boundary) {}
+
+    static PartitionCheckpoint createAt(long offset) {
+        return new PartitionCheckpoint(
+                new Position(offset, Timestamps.BEGINNING, Timestamps.BEGINNING), offset, Timestamps.BEGINNING);
+    }
+
+    /** An offset that another tool has committed has no state. */
+    static PartitionCheckpoint decodeOffset(OffsetAndMetadata committed) {
+        String metadata = committed.metadata();
+        if (!metadata.startsWith(FORMAT_NAME)) {
+            return createAt(committed.offset());
+        }
+        if (!metadata.matches(FORMAT + "( -?\\d+){4}")) {
+            throw AustralisException.corrupt("the committed offset has the metadata " + Values.quoteText(metadata)
+                    + "; expected the format " + FORMAT);
+        }
+        long[] fields = Arrays.stream(metadata.split(" ", -1))
+                .skip(1)
+                .mapToLong(Long::parseLong)
+                .toArray();
+        return new PartitionCheckpoint(new Position(committed.offset(), fields[0], fields[1]), fields[2], fields[3]);
+    }
+
+    OffsetAndMetadata encodeOffset() {
+        return new OffsetAndMetadata(
+                position.offset(),
+                FORMAT + " " + position.latestTime() + " " + position.boundary() + " " + readOffset + " "
+                        + acknowledgedTime);
+    }
+}

@@ -1,0 +1,86 @@
+package org.australis.connectors.kafka;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import org.australis.connectors.ingest.DisorderFilter;
+import org.australis.connectors.input.Rejection;
+import org.australis.connectors.input.RowChunk;
+import org.australis.connectors.kafka.PartitionCheckpoint.Position;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+
+/**
+ * The progress of one partition. Each has its own disorder filter, so whether a row is late does not depend on how the
+ * partitions interleave, and a restarted ingest builds the same rows for each span.
+ */
+final class PartitionCursor {
+    private static final String RESTORED_ORIGIN = "an earlier run";
+
+    private final DisorderFilter filter;
+    private final PartitionCheckpoint start;
+    private final Deque<Position> unacknowledgedPositions = new ArrayDeque<>();
+    private final Deque<Position> leadingPositions = new ArrayDeque<>();
+    private Position acknowledgedPosition;
+    private long offset;
+
+    PartitionCursor(DisorderFilter filter, PartitionCheckpoint start) {
+        this.filter = filter;
+        this.start = start;
+        acknowledgedPosition = start.position();
+        offset = acknowledgedPosition.offset();
+        filter.restoreLatestTime(acknowledgedPosition.latestTime());
+        filter.advanceBoundary(acknowledgedPosition.boundary(), RESTORED_ORIGIN);
+    }
+
+    /** Returns the offset up to which an earlier run has read. No chunk may span it. */
+    long getReplayEnd() {
+        return start.readOffset();
+    }
+
+    long getOffset() {
+        return offset;
+    }
+
+    long getBoundary() {
+        return filter.getBoundary();
+    }
+
+    void advanceBoundary(long boundary, String origin) {
+        filter.advanceBoundary(boundary, origin);
+    }
+
+    /** Returns the unacknowledged rows of the chunk that ends before {@code nextOffset}. */
+    Batch acceptChunk(RowChunk chunk, long nextOffset, Consumer<Rejection> rejections) {
+        if (offset >= start.readOffset()) {
+            filter.advanceBoundary(start.acknowledgedTime(), RESTORED_ORIGIN);
+        }
+        Batch rows = filter.filterRows(chunk, rejections);
+        if (nextOffset > offset) {
+            offset = nextOffset;
+            Position position = new Position(offset, filter.getLatestTime(), filter.getBoundary());
+            unacknowledgedPositions.add(position);
+            leadingPositions.add(position);
+        }
+        return rows.slice(start.acknowledgedTime(), Timestamps.END);
+    }
+
+    /** Returns how many records were read after this partition had passed {@code topicBoundary}. */
+    long countLeadingRecords(long topicBoundary) {
+        while (!leadingPositions.isEmpty() && leadingPositions.getFirst().boundary() <= topicBoundary) {
+            leadingPositions.removeFirst();
+        }
+        return leadingPositions.isEmpty()
+                ? 0
+                : offset - leadingPositions.getFirst().offset();
+    }
+
+    PartitionCheckpoint createCheckpoint(long acknowledgedBoundary) {
+        long time = Math.max(acknowledgedBoundary, start.acknowledgedTime());
+        while (!unacknowledgedPositions.isEmpty()
+                && unacknowledgedPositions.getFirst().latestTime() < time) {
+            acknowledgedPosition = unacknowledgedPositions.removeFirst();
+        }
+        return new PartitionCheckpoint(acknowledgedPosition, Math.max(offset, start.readOffset()), time);
+    }
+}

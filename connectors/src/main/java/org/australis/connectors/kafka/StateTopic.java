@@ -1,0 +1,114 @@
+package org.australis.connectors.kafka;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.australis.core.AustralisException;
+import org.australis.core.wire.Json;
+import org.jspecify.annotations.Nullable;
+
+/** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
+final class StateTopic {
+    private static final int VERSION = 1;
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+
+    private final KafkaOutput output;
+    private final TopicPartition partition;
+    private final byte[] key;
+
+    private record StoredState(int version, String query, String topic, boolean changes, byte[] state) {}
+
+    StateTopic(KafkaOutput output) {
+        this.output = output;
+        partition = new TopicPartition(output.stateTopic(), 0);
+        key = output.transactionalId().getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Returns the last committed state, or null. Call it after {@code initTransactions} has ended the earlier run's transaction. */
+    byte @Nullable [] loadState() throws InterruptedException {
+        byte[] value = null;
+        try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
+            TopicConsumer.listPartitions(consumer, output.topic());
+            long endOffset = prepareTopic();
+            consumer.assign(List.of(partition));
+            consumer.seekToBeginning(List.of(partition));
+            while (consumer.position(partition) < endOffset) {
+                for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
+                    value = Arrays.equals(record.key(), key) ? record.value() : value;
+                }
+            }
+        }
+        return value == null ? null : validateState(Json.decode(value, StoredState.class));
+    }
+
+    ProducerRecord<byte[], byte[]> createRecord(byte[] state) {
+        StoredState stored = new StoredState(VERSION, output.query(), output.topic(), output.publishesChanges(), state);
+        return new ProducerRecord<>(partition.topic(), partition.partition(), key, Json.encode(stored));
+    }
+
+    private byte[] validateState(StoredState stored) {
+        if (stored.version() != VERSION) {
+            throw AustralisException.corrupt("topic '" + partition.topic() + "' has a state of version "
+                    + stored.version() + "; expected " + VERSION);
+        }
+        if (!stored.query().equals(output.query())
+                || !stored.topic().equals(output.topic())
+                || stored.changes() != output.publishesChanges()) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "transactional id '" + output.transactionalId() + "' publishes the "
+                            + (stored.changes() ? "changes" : "stable rows") + " of query " + stored.query()
+                            + " to topic '" + stored.topic() + "'; pass another with --transactional-id");
+        }
+        return stored.state();
+    }
+
+    /**
+     * Creates the topic if it is absent, and returns its high watermark. A consumer's end offset would not do: another
+     * publisher's open transaction can hold it below this one's last state.
+     */
+    private long prepareTopic() throws InterruptedException {
+        try (Admin admin = output.settings().createAdmin()) {
+            if (!admin.listTopics().names().get().contains(partition.topic())) {
+                NewTopic topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
+                        .configs(Map.of(
+                                TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT,
+                                TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(2 * KafkaSettings.MAX_RECORD_BYTES),
+                                TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(KafkaSettings.MAX_RECORD_BYTES)));
+                admin.createTopics(List.of(topic)).all().get();
+                return 0;
+            }
+            ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
+            String policy = Objects.requireNonNull(
+                            admin.describeConfigs(List.of(resource)).all().get().get(resource))
+                    .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                    .value();
+            if (!TopicConfig.CLEANUP_POLICY_COMPACT.equals(policy)) {
+                throw AustralisException.invalid("topic '" + partition.topic() + "' has cleanup.policy=" + policy
+                        + ", so the state would expire and rows would repeat; expected compact");
+            }
+            return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                    .partitionResult(partition)
+                    .get()
+                    .offset();
+        } catch (ExecutionException exception) {
+            throw new KafkaException(
+                    "cannot prepare the state topic '" + partition.topic() + "'", exception.getCause());
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package org.australis.connectors.kafka;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+
+/** A consumer that is assigned all partitions of one topic. It joins no group, so blocking causes no rebalance. */
+final class TopicConsumer implements AutoCloseable {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final KafkaInput input;
+    private final KafkaConsumer<byte[], byte[]> consumer;
+    private boolean isReachable = true;
+
+    TopicConsumer(KafkaInput input) {
+        this.input = input;
+        consumer = input.settings().createConsumer(input.group());
+    }
+
+    /** Assigns the partitions that are not assigned yet, and returns where each resumes. */
+    Map<TopicPartition, PartitionCheckpoint> assignNewPartitions() {
+        List<TopicPartition> partitions = listPartitions(consumer, input.topic());
+        Set<TopicPartition> newPartitions = new HashSet<>(partitions);
+        newPartitions.removeAll(consumer.assignment());
+        if (newPartitions.isEmpty()) {
+            return Map.of();
+        }
+        Map<TopicPartition, OffsetAndMetadata> committedOffsets = consumer.committed(newPartitions);
+        Map<TopicPartition, PartitionCheckpoint> checkpoints = new HashMap<>();
+        consumer.beginningOffsets(newPartitions).forEach((partition, firstOffset) -> {
+            OffsetAndMetadata committed = committedOffsets.get(partition);
+            checkpoints.put(
+                    partition,
+                    committed == null
+                            ? PartitionCheckpoint.createAt(firstOffset)
+                            : PartitionCheckpoint.decodeOffset(committed));
+        });
+        consumer.assign(partitions);
+        checkpoints.forEach(
+                (partition, start) -> consumer.seek(partition, start.position().offset()));
+        return checkpoints;
+    }
+
+    static List<TopicPartition> listPartitions(KafkaConsumer<?, ?> consumer, String topic) {
+        List<PartitionInfo> partitions = consumer.partitionsFor(topic);
+        if (partitions.isEmpty()) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND, "Kafka topic '" + topic + "' does not exist");
+        }
+        return partitions.stream()
+                .map(info -> new TopicPartition(topic, info.partition()))
+                .toList();
+    }
+
+    /** Returns the offset of each partition's first record that is absent or in an open transaction. */
+    Map<TopicPartition, Long> fetchEndOffsets() {
+        return consumer.endOffsets(consumer.assignment());
+    }
+
+    /** Like {@link #fetchEndOffsets}, but returns none if the brokers do not answer soon. */
+    Map<TopicPartition, Long> probeEndOffsets() {
+        try {
+            Map<TopicPartition, Long> offsets = consumer.endOffsets(consumer.assignment(), PROBE_TIMEOUT);
+            setReachable(true);
+            return offsets;
+        } catch (TimeoutException exception) {
+            setReachable(false);
+            return Map.of();
+        }
+    }
+
+    /** Returns the next offset to fetch, or -1 while it is being validated after a change of leader. */
+    long findPosition(TopicPartition partition) {
+        try {
+            return consumer.position(partition, Duration.ZERO);
+        } catch (TimeoutException exception) {
+            return -1;
+        }
+    }
+
+    ConsumerRecords<byte[], byte[]> pollRecords(long timeoutNanos) {
+        try {
+            return consumer.poll(Duration.ofMillis(Math.ceilDiv(timeoutNanos, Timestamps.MILLISECOND)));
+        } catch (OffsetOutOfRangeException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    "Kafka no longer has the records at " + exception.offsetOutOfRangePartitions()
+                            + ", so rows may be lost; to continue without them, use a new --group with --resume",
+                    exception);
+        }
+    }
+
+    void setPaused(TopicPartition partition, boolean isPaused) {
+        if (isPaused) {
+            consumer.pause(List.of(partition));
+        } else {
+            consumer.resume(List.of(partition));
+        }
+    }
+
+    /** A commit that fails only lengthens the replay after a crash. */
+    void commitInBackground(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        consumer.commitAsync(offsets, (_, error) -> {
+            if (error != null && !(error instanceof RetriableException)) {
+                input.messages()
+                        .accept("cannot commit the offsets of group '" + input.group() + "': " + error.getMessage());
+            }
+        });
+    }
+
+    void commitOffsets(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        consumer.commitSync(offsets);
+    }
+
+    @Override
+    public void close() {
+        consumer.close(CloseOptions.timeout(PROBE_TIMEOUT));
+    }
+
+    private void setReachable(boolean hasAnswered) {
+        if (hasAnswered != isReachable) {
+            input.messages().accept(hasAnswered ? "Kafka answers again" : "Kafka does not answer; retrying");
+        }
+        isReachable = hasAnswered;
+    }
+}

@@ -1,0 +1,35 @@
+package org.australis.connectors.listen;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import javax.net.ssl.SSLServerSocket;
+import org.australis.core.AustralisException;
+
+/**
+ * The PEM files of a TLS listener.
+ *
+ * @param authority the certificates of the senders, or of the authorities that sign them
+ */
+public record ListenerCredentials(Path certificate, Path key, Path authority) {
+    /** Returns an unbound socket that requires TLS 1.3 and a trusted certificate from each sender. */
+    ServerSocket createServerSocket() throws IOException {
+        try {
+            JdkSslContext context = (JdkSslContext) SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                    .trustManager(authority.toFile())
+                    .sslProvider(SslProvider.JDK)
+                    .build();
+            SSLServerSocket socket =
+                    (SSLServerSocket) context.context().getServerSocketFactory().createServerSocket();
+            socket.setEnabledProtocols(new String[] {"TLSv1.3"});
+            socket.setNeedClientAuth(true);
+            return socket;
+        } catch (IllegalArgumentException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.INVALID, String.valueOf(exception.getMessage()), exception);
+        }
+    }
+}
