@@ -1,9 +1,11 @@
 package org.australis.cli;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.australis.client.AustralisClient;
+import org.australis.client.lifecycle.AlertOptions;
 import org.australis.connectors.kafka.KafkaOutput;
 import org.australis.connectors.kafka.KafkaPublisher;
 import org.australis.connectors.kafka.KafkaSettings;
@@ -28,6 +30,19 @@ final class PublishCommand implements Callable<Integer> {
 
     @Mixin
     KafkaOptions kafka = new KafkaOptions();
+
+    @Option(
+            names = "--changes",
+            description =
+                    "Publish each change of an alert, tentative ones too, with a GCN alert_type. Default: stable rows.")
+    boolean changes;
+
+    @Option(
+            names = "--withdraw-after",
+            paramLabel = "DURATION",
+            converter = Converters.DurationConverter.class,
+            description = "As in subscribe --changes.")
+    Duration withdrawalDelay = Duration.ofNanos(AlertOptions.DEFAULT.withdrawalDelayNanos());
 
     @Option(
             names = "--from",
@@ -66,7 +81,8 @@ final class PublishCommand implements Callable<Integer> {
                     settings,
                     name,
                     from,
-                    false,
+                    changes,
+                    withdrawalDelay.toNanos(),
                     topic,
                     Objects.requireNonNullElse(stateTopic, topic + ".australis-state"),
                     Objects.requireNonNullElse(

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -17,12 +19,17 @@ final class CommandProcess implements AutoCloseable {
     private final Process process;
 
     CommandProcess(Path directory, Class<?> mainClass, Object... arguments) throws IOException {
+        this(directory, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"), mainClass, arguments);
+    }
+
+    CommandProcess(Path directory, List<String> jvmOptions, Class<?> mainClass, Object... arguments)
+            throws IOException {
         log = Files.createTempFile(directory, "process", ".log");
-        List<String> command = new ArrayList<>(List.of(
-                ProcessHandle.current().info().command().orElseThrow(),
-                "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC",
-                "-Xmx1g",
+        List<String> command =
+                new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
+        command.addAll(jvmOptions);
+        command.addAll(List.of(
+                "-Xmx2g",
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
@@ -45,6 +52,17 @@ final class CommandProcess implements AutoCloseable {
             }
             assertThat(isAlive).as("expected %s in: %s", pattern, output).isTrue();
             Thread.sleep(20);
+        }
+    }
+
+    /** Returns the CPU time so far, or nothing once the process has ended. */
+    Optional<Duration> findCpuTime() {
+        return process.info().totalCpuDuration();
+    }
+
+    void requireNoFailure() throws IOException {
+        if (!process.isAlive()) {
+            assertThat(process.exitValue()).as(Files.readString(log)).isZero();
         }
     }
 

@@ -2,6 +2,8 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.australis.core.wire.Json;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.server.NodeServer;
 import org.junit.jupiter.api.AfterAll;
@@ -209,6 +212,40 @@ class KafkaCommandsTest extends SingleNodeFixture {
                 .isEqualTo(IntStream.range(0, 3 * rowCount)
                         .mapToObj(n -> "{\"id\":1,\"site\":11,\"n\":" + 2 * n + "}")
                         .toList());
+    }
+
+    /** Stream 2 is silent at first, so the count of stream 1 alone is tentative, and its correction has another key. */
+    @Test
+    void aTentativeAlertIsRetractedOnceAcrossACrash() throws Exception {
+        createTable("vetoed", 1, 2);
+        runCommand(
+                        "sql",
+                        "-e",
+                        "CREATE QUERY counts WITH (replicas = 1) AS SELECT n, COUNT(*) AS row_count FROM"
+                                + " TABLE(TUMBLE(TABLE vetoed, DESCRIPTOR(ts), INTERVAL '1' SECOND)) GROUP BY window_start, window_end, n")
+                .assertSuccess();
+        broker.createTopic("notices", 1);
+        Object[] command = {"publish", "counts", "--changes", "--topic=notices", config};
+        List<String> values = new ArrayList<>();
+        try (KafkaConsumer<String, String> consumer = broker.createConsumer("notices")) {
+            try (CommandProcess publisher = startCommand(command)) {
+                runWithInput("", "ingest", "vetoed", "--all-streams", "--until", formatTime(1))
+                        .assertSuccess();
+                publisher.waitForOutput("publishing from");
+                runWithInput(formatRows("1,1,10", "2,1,20"), "ingest", "vetoed", "--until", formatTime(9))
+                        .assertSuccess();
+                pollValues(consumer, values, 2);
+            }
+            runWithInput(formatRows("2,2,20"), "ingest", "vetoed", "--all-streams", "--close")
+                    .assertSuccess();
+            runCommand(command).assertSuccess();
+            pollValues(consumer, values, 5);
+        }
+        assertThat(values)
+                .map(value -> Json.decode(value.getBytes(StandardCharsets.UTF_8), JsonNode.class))
+                .map(notice -> notice.get("alert_type").asText() + " " + notice.at("/values/n") + " "
+                        + notice.at("/values/row_count"))
+                .containsExactly("initial 10 1", "initial 20 1", "update 10 1", "initial 20 2", "retraction 20 1");
     }
 
     private static void pollValues(KafkaConsumer<String, String> consumer, List<String> values, int expectedCount) {

@@ -7,6 +7,8 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.australis.client.lifecycle.AlertChange;
 import org.australis.client.lifecycle.AlertRow;
@@ -62,6 +64,11 @@ public final class EventJsonWriter {
 
     /** Returns a change as one JSON object, without a line terminator. */
     public static String formatChange(QueryDescription query, AlertChange change) {
+        return formatChange(query, change, Map.of());
+    }
+
+    /** Like {@link #formatChange(QueryDescription, AlertChange)}, with further text fields at the end. */
+    public static String formatChange(QueryDescription query, AlertChange change, Map<String, String> extraFields) {
         StringWriter text = new StringWriter();
         try (JsonGenerator generator = Json.MAPPER.createGenerator(text)) {
             AlertRow row = change.row();
@@ -73,6 +80,9 @@ public final class EventJsonWriter {
             generator.writeBooleanField("stable", change.stable());
             new EventJsonWriter(generator, () -> query).writeValues(query.schema(), row.batch(), row.index());
             JsonFields.writeMissing(generator, change.missing());
+            for (Map.Entry<String, String> field : new TreeMap<>(extraFields).entrySet()) {
+                generator.writeStringField(field.getKey(), field.getValue());
+            }
             generator.writeEndObject();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

@@ -9,10 +9,14 @@ interface EventEncoder {
     /** The key and value of a record. */
     record Message(String key, byte[] value) {}
 
+    /** Entry 0 is a snapshot of the state, and each later one is an update of the one before. */
+    record StateEntry(int index, byte[] bytes) {}
+
     /** Returns the result time from which to subscribe. */
     long getResumeTime();
 
     List<Message> encodeEvent(QueryDescription query, QueryEvent event);
 
-    byte[] saveState();
+    /** Returns the entry that covers the events since the last call. */
+    StateEntry saveState();
 }

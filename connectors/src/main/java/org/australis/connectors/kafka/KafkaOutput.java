@@ -5,6 +5,7 @@ package org.australis.connectors.kafka;
  *
  * @param from the first result time, unless an earlier run has published some
  * @param publishesChanges whether the records are changes of alerts, and not stable rows
+ * @param withdrawalDelayNanos see {@code AlertOptions}
  * @param transactionalId identifies this output across runs
  */
 public record KafkaOutput(
@@ -12,6 +13,7 @@ public record KafkaOutput(
         String query,
         long from,
         boolean publishesChanges,
+        long withdrawalDelayNanos,
         String topic,
         String stateTopic,
         String transactionalId) {}

@@ -14,7 +14,6 @@ import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Timestamps;
-import org.jspecify.annotations.Nullable;
 
 /** Publishes a query's output exactly once: each transaction has some records, and the state from which to resume after them. */
 public final class KafkaPublisher {
@@ -61,8 +60,10 @@ public final class KafkaPublisher {
         }
     }
 
-    private EventEncoder createEncoder(byte @Nullable [] state) {
-        return new StableRowEncoder(output.from(), state);
+    private EventEncoder createEncoder(List<byte[]> state) {
+        return output.publishesChanges()
+                ? new AlertEncoder(output.from(), output.withdrawalDelayNanos(), state)
+                : new StableRowEncoder(output.from(), state);
     }
 
     /** A transaction ends before each wait for an event, since consumers cannot read past an open one. */
@@ -100,7 +101,7 @@ public final class KafkaPublisher {
 
     @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send has failed.
     private void commitRecords(
-            KafkaProducer<byte[], byte[]> producer, List<EventEncoder.Message> records, byte[] state) {
+            KafkaProducer<byte[], byte[]> producer, List<EventEncoder.Message> records, EventEncoder.StateEntry state) {
         producer.beginTransaction();
         for (EventEncoder.Message message : records) {
             producer.send(new ProducerRecord<>(

@@ -11,15 +11,14 @@ import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
-import org.jspecify.annotations.Nullable;
 
 /** One record per stable row: the row's id, and a JSON object of its columns. */
 final class StableRowEncoder implements EventEncoder {
     private long frontier;
 
     /** {@code from} applies if there is no {@code state}. */
-    StableRowEncoder(long from, byte @Nullable [] state) {
-        frontier = state == null ? from : ByteBuffer.wrap(state).getLong();
+    StableRowEncoder(long from, List<byte[]> state) {
+        frontier = state.isEmpty() ? from : ByteBuffer.wrap(state.getFirst()).getLong();
     }
 
     @Override
@@ -40,8 +39,9 @@ final class StableRowEncoder implements EventEncoder {
     }
 
     @Override
-    public byte[] saveState() {
-        return ByteBuffer.allocate(Long.BYTES).putLong(frontier).array();
+    public StateEntry saveState() {
+        return new StateEntry(
+                0, ByteBuffer.allocate(Long.BYTES).putLong(frontier).array());
     }
 
     private static byte[] encodeRow(Schema schema, Batch rows, int row) {

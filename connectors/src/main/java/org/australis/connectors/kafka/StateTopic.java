@@ -2,7 +2,7 @@ package org.australis.connectors.kafka;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,7 +20,6 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
-import org.jspecify.annotations.Nullable;
 
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
@@ -29,19 +28,17 @@ final class StateTopic {
 
     private final KafkaOutput output;
     private final TopicPartition partition;
-    private final byte[] key;
 
-    private record StoredState(int version, String query, String topic, boolean changes, byte[] state) {}
+    private record StoredState(int version, String query, String topic, boolean changes, int index, byte[] state) {}
 
     StateTopic(KafkaOutput output) {
         this.output = output;
         partition = new TopicPartition(output.stateTopic(), 0);
-        key = output.transactionalId().getBytes(StandardCharsets.UTF_8);
     }
 
-    /** Returns the last committed state, or null. Call it after {@code initTransactions} has ended the earlier run's transaction. */
-    byte @Nullable [] loadState() throws InterruptedException {
-        byte[] value = null;
+    /** Returns the committed entries from the last snapshot on. Call it after {@code initTransactions} has ended the earlier run's transaction. */
+    List<byte[]> loadState() throws InterruptedException {
+        List<byte[]> entries = new ArrayList<>();
         try (KafkaConsumer<byte[], byte[]> consumer = output.settings().createConsumer(null)) {
             TopicConsumer.listPartitions(consumer, output.topic());
             long endOffset = prepareTopic();
@@ -49,16 +46,30 @@ final class StateTopic {
             consumer.seekToBeginning(List.of(partition));
             while (consumer.position(partition) < endOffset) {
                 for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-                    value = Arrays.equals(record.key(), key) ? record.value() : value;
+                    addEntry(record, entries);
                 }
             }
         }
-        return value == null ? null : validateState(Json.decode(value, StoredState.class));
+        return entries;
     }
 
-    ProducerRecord<byte[], byte[]> createRecord(byte[] state) {
-        StoredState stored = new StoredState(VERSION, output.query(), output.topic(), output.publishesChanges(), state);
+    ProducerRecord<byte[], byte[]> createRecord(EventEncoder.StateEntry entry) {
+        StoredState stored = new StoredState(
+                VERSION, output.query(), output.topic(), output.publishesChanges(), entry.index(), entry.bytes());
+        byte[] key = (entry.index() + " " + output.transactionalId()).getBytes(StandardCharsets.UTF_8);
         return new ProducerRecord<>(partition.topic(), partition.partition(), key, Json.encode(stored));
+    }
+
+    /** Updates of earlier snapshots remain until their key is reused, but they all precede the last snapshot. */
+    private void addEntry(ConsumerRecord<byte[], byte[]> record, List<byte[]> entries) {
+        String key = record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
+        if (key.substring(key.indexOf(' ') + 1).equals(output.transactionalId())) {
+            StoredState stored = Json.decode(record.value(), StoredState.class);
+            if (stored.index() == 0) {
+                entries.clear();
+            }
+            entries.add(validateState(stored));
+        }
     }
 
     private byte[] validateState(StoredState stored) {
