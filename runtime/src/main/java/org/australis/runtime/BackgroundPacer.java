@@ -12,13 +12,13 @@ import org.australis.core.time.Timestamps;
  */
 final class BackgroundPacer {
     /** A step may be stalled for its CPU time divided by this. */
-    private static final int TOLERANCE_DIVISOR = 4;
+    private static final int TOLERANCE_DIVISOR = 2;
 
     private static final long MAX_TOLERANCE_NANOS = 30 * Timestamps.MILLISECOND;
-    /** Also bounds the pauses to four fifths of the time, so a busy machine does not starve a correction. */
-    private static final int PAUSE_FACTOR = 4;
+    /** Also bounds the pauses to two thirds of the time, so a busy machine does not starve a correction. */
+    private static final int PAUSE_FACTOR = 2;
 
-    private static final long MAX_PAUSE_NANOS = 600 * Timestamps.MILLISECOND;
+    private static final long MAX_PAUSE_NANOS = 250 * Timestamps.MILLISECOND;
 
     private final Clock clock;
     private final LongSupplier threadCpuNanos;

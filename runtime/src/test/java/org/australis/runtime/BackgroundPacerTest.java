@@ -23,13 +23,13 @@ class BackgroundPacerTest implements Clock {
         for (int index = 0; index < 10; index++) {
             runStep(4, 11);
         }
-        assertThat(runStep(4, 11)).isEqualTo(40 * MILLISECOND);
+        assertThat(runStep(4, 11)).isEqualTo(18 * MILLISECOND);
         assertThat(runStep(4, 0)).isZero();
     }
 
     @Test
     void limitsThePauseAfterASuspensionOfTheProcess() {
-        assertThat(runStep(1, 60_000)).isEqualTo(600 * MILLISECOND);
+        assertThat(runStep(1, 60_000)).isEqualTo(250 * MILLISECOND);
     }
 
     private long runStep(long cpuMillis, long stallMillis) {

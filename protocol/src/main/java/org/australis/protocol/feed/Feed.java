@@ -16,6 +16,7 @@ import org.australis.core.time.Timestamps;
 public final class Feed {
     private final SegmentLog log;
     private final Overlay overlay;
+    private final FollowedView followedView = new FollowedView();
     private long liveFrontier;
     private long quotaBytes = Long.MAX_VALUE;
     private long evictedEnd = Timestamps.BEGINNING;
@@ -66,6 +67,7 @@ public final class Feed {
         if (segment.to() <= log.getEnd()) {
             return List.of();
         }
+        followedView.recordSegment(segment);
         boolean isNewest = segment.from() >= liveFrontier;
         liveFrontier = Math.max(liveFrontier, segment.to());
         Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
@@ -238,12 +240,9 @@ public final class Feed {
 
     /** Of two views that lack as much, the one that the feed has followed wins, so rows that it has shown do not vanish. */
     private boolean winsTie(Segment incoming, Segment old, boolean isRevision) {
-        Segment previous = overlay.findPrevious(incoming.from());
-        if (previous != null && !incoming.missing().equals(old.missing())) {
-            boolean oldLosesInput = MissingInputs.lacksOtherInput(old.missing(), previous.missing());
-            if (oldLosesInput != MissingInputs.lacksOtherInput(incoming.missing(), previous.missing())) {
-                return oldLosesInput;
-            }
+        boolean continuesView = followedView.isContinuedBy(incoming);
+        if (continuesView != followedView.isContinuedBy(old)) {
+            return continuesView;
         }
         return isRevision && haveDifferentRows(old, incoming);
     }

@@ -66,13 +66,6 @@ final class Overlay {
         return segmentsByStart.get(time);
     }
 
-    /** Returns the last segment that starts before {@code time}. */
-    @Nullable
-    Segment findPrevious(long time) {
-        Map.Entry<Long, Segment> entry = segmentsByStart.lowerEntry(time);
-        return entry == null ? null : entry.getValue();
-    }
-
     long findFirstStableStart() {
         return stableCoverage.isEmpty()
                 ? Timestamps.END

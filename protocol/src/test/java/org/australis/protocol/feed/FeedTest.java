@@ -191,6 +191,10 @@ class FeedTest {
         assertThat(feed.accept(createSegment(10, 20, 1), false)).containsExactly(new Span(10, 20));
         assertThat(feed.accept(Segment.create(10, 20, Batch.EMPTY, otherView), true))
                 .isEmpty();
+
+        feed.replaceSpansLackingInputOf(Segment.create(10, 20, Batch.EMPTY, otherView));
+        feed.accept(Segment.create(20, 30, Batch.EMPTY, otherView), false);
+        assertThat(feed.accept(createSegment(20, 30, 1), false)).containsExactly(new Span(20, 30));
     }
 
     @Test
