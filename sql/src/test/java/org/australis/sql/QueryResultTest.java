@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Verifies each query of the SQL scripts beside this class. */
 class QueryResultTest {
@@ -41,6 +42,23 @@ class QueryResultTest {
                     .map(Statement.CreateQuery.class::cast)
                     .map(query -> Named.of(query.name(), query.select().text()));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT t.beam, b.x FROM t FULL JOIN b ON b.k = t.k AND b.ts BETWEEN t.ts AND t.ts + INTERVAL '1' SECOND",
+                "SELECT ts, beam, SUM(k) FROM t GROUP BY ts, ROLLUP (beam)"
+            })
+    void copiesOfAnInputBreakTiesAlike(String select) throws SQLException {
+        String tiedRows = """
+                WITH t AS (SELECT window_end AS ts, beam, k FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND))
+                           QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY site) = 1)
+                """;
+
+        assertThat(verifier.verifyQuery(
+                        tiedRows + select, tiedRows.replace("BY site", "BY site, beam, k NULLS LAST") + select))
+                .isPositive();
     }
 
     @ParameterizedTest(name = "{0}")

@@ -79,7 +79,7 @@ final class JoinBinder {
             // The plan has two copies of each input.
             queries.resolver().countOperators(queries.resolver().getOperatorCount() - initialOperatorCount, position);
         }
-        Relation relation = createRelation(left.relation(), right.relation(), conjuncts, scope.listColumns());
+        Relation relation = createRelation(prepareInput(left), prepareInput(right), conjuncts, scope.listColumns());
         if (kind == Kind.SEMI || kind == Kind.ANTI) {
             return new FromItem(relation, left.scope());
         }
@@ -95,6 +95,12 @@ final class JoinBinder {
                         : Lists.map(
                                 commonNames,
                                 name -> commonSource.getEntry("", name).value()));
+    }
+
+    private Relation prepareInput(FromItem input) {
+        return kind == Kind.FULL
+                ? Relation.Unpruned.wrapInput(input.relation(), input.scope().listColumns())
+                : input.relation();
     }
 
     /** Returns a relation with {@code columns}, the left and then the right ones, or only the left ones for SEMI and ANTI. */

@@ -56,7 +56,11 @@ final class SelectBinder {
                 tree.getPosition(select));
         SqlNode qualify = select.getQualify();
         Expression qualifyCondition = qualify == null ? Literals.TRUE : binder.bindCondition(qualify);
-        Relation grouped = grouping.applyGrouping(filteredRows, binder);
+        Relation grouped = grouping.applyGrouping(
+                grouping.getGroupingSetCount() > 1
+                        ? Relation.Unpruned.wrapInput(filteredRows, from.scope().listColumns())
+                        : filteredRows,
+                binder);
         Relation windowed = windowFunctions.applyFunctions(grouped, grouping::rewriteExpression);
 
         Expression condition =

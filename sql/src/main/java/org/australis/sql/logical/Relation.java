@@ -30,6 +30,30 @@ public sealed interface Relation {
         }
     }
 
+    /**
+     * Computes all columns of its input, also the unused ones. Ties break by the computed columns, so every copy of the
+     * input in a plan then has the same rows.
+     */
+    record Unpruned(Relation input, List<Expression> columns) implements Relation {
+        /** Wraps a relation that is planned more than once, unless it treats each row of a table independently. */
+        public static Relation wrapInput(Relation input, List<Expression> columns) {
+            return isRowWise(input) ? input : new Unpruned(input, columns);
+        }
+
+        @Override
+        public int getColumnCount() {
+            return columns.size();
+        }
+
+        private static boolean isRowWise(Relation relation) {
+            return switch (relation) {
+                case Calc calc -> isRowWise(calc.input());
+                case Window window -> isRowWise(window.input());
+                default -> relation instanceof Table;
+            };
+        }
+    }
+
     /** UNION ALL of inputs with equal column types. */
     record Union(List<Relation> inputs) implements Relation {
         @Override

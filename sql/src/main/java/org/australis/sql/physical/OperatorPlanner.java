@@ -55,7 +55,10 @@ public final class OperatorPlanner {
             case Relation.Aggregate aggregate -> new AggregatePlanner(this).planAggregate(aggregate, request);
             case Relation.Join join -> new JoinPlanner(this).planJoin(join, request);
             case Relation.Snapshot snapshot ->
-                throw new IllegalArgumentException(snapshot + " is not the right input of a join");
+                throw snapshot.position()
+                        .createError(
+                                "a subquery of FOR SYSTEM_TIME AS OF cannot test another subquery; move that test to the outer WHERE");
+            case Relation.Unpruned unpruned -> planUnpruned(unpruned, request);
         };
     }
 
@@ -152,6 +155,18 @@ public final class OperatorPlanner {
                     + " filtered, projected and joined to a stream table, and not as the outer side of the join");
         }
         return applySelection(addInput(table), request);
+    }
+
+    private PlanNode planUnpruned(Relation.Unpruned unpruned, Selection request) {
+        List<Expression> columns = new ArrayList<>(unpruned.columns());
+        List<Expression> projections = Lists.map(
+                request.projections(),
+                value -> value instanceof ColumnReference
+                        ? value
+                        : new ColumnReference(Lists.addIfAbsent(columns, value), value.type()));
+        return applySelection(
+                planRelation(unpruned.input(), new Selection(request.conjuncts(), columns)),
+                new Selection(List.of(), projections));
     }
 
     private PlanNode planUnion(Relation.Union union, Selection request) {
