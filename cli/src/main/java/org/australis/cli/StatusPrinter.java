@@ -48,6 +48,14 @@ final class StatusPrinter {
     void printQueryDetails(ClusterStatus status) {
         printQueries(status.queries());
         output.println();
+        List<List<String>> blockers = status.queries().stream()
+                .flatMap(query -> query.blockers().stream())
+                .map(blocker -> List.of(describeMissingInput(blocker.input()), formatEnum(blocker.cause()).replace('_', ' '), blocker.detail()))
+                .toList();
+        if (!blockers.isEmpty()) {
+            TextTable.printTable(output, List.of("BLOCKED BY", "CAUSE", "DETAIL"), blockers);
+            output.println();
+        }
         TextTable.printTable(
                 output,
                 List.of("STAGE", "PARTITION", "NODE", "STATE", "STABLE", "LIVE", "STATE SIZE", "ERRORS", "WAITING FOR"),
@@ -93,7 +101,7 @@ final class StatusPrinter {
     }
 
     private static List<String> formatNode(NodeStatus node) {
-        String state = !node.reachable() ? "unreachable" : node.ready() ? "ready" : "starting";
+        String state = !node.reachable() ? "unreachable" : !node.ready() ? "starting" : node.diskLow() ? "disk low" : node.overloaded() ? "overloaded" : "ready";
         String heap = node.reachable() ? (node.heapUsedBytes() >> 20) + " MiB" : "";
         return List.of(node.name(), node.region(), state, heap, node.url());
     }
@@ -133,8 +141,8 @@ final class StatusPrinter {
 
     private static List<String> formatFragment(FragmentStatus fragment) {
         return List.of(
-                String.valueOf(fragment.stage()),
-                String.valueOf(fragment.partition()),
+                String.valueOf(fragment.stage() + 1),
+                String.valueOf(fragment.partition() + 1),
                 fragment.node(),
                 formatState(fragment.state(), fragment.correction()),
                 Timestamps.format(fragment.stableFrontier()),

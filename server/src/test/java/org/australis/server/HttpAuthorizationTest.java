@@ -24,7 +24,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpAuthorizationTest extends AuthorizationFixture {
+    private static final String CONSOLE_FILE = "(|[a-z-]+\\.js|[a-z-]+\\.css)";
     private static final Map<String, String> ROLES_BY_ROUTE = Map.of(
+            "GET /" + CONSOLE_FILE, "public",
             "GET /healthz", "public",
             "GET /readyz", "public",
             "POST /v1/sql", "admin",
@@ -55,7 +57,7 @@ class HttpAuthorizationTest extends AuthorizationFixture {
     void eachRouteAdmitsOnlyItsRoles() throws Exception {
         assertThat(getNode().getRouter().listRoutes()).containsExactlyInAnyOrderElementsOf(ROLES_BY_ROUTE.keySet());
         for (Map.Entry<String, String> route : ROLES_BY_ROUTE.entrySet()) {
-            String[] request = route.getKey().replace("([^/]+)", "absent").split(" ", 2);
+            String[] request = route.getKey().replace("([^/]+)", "absent").replace(CONSOLE_FILE, "").split(" ", 2);
             for (Map.Entry<String, String> token : tokens.entrySet()) {
                 var status = assertThat(sendRequest(request[0], getNode().getUrl() + request[1], token.getValue(), "")
                                 .statusCode())

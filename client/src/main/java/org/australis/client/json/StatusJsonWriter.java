@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.List;
+import org.australis.protocol.admin.Blocker;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -40,6 +41,7 @@ public final class StatusJsonWriter {
         generator.writeBooleanField("ready", status.ready());
         generator.writeBooleanField("catalog_available", status.catalogAvailable());
         generator.writeObjectField("nodes", status.nodes());
+        generator.writeObjectField("links", status.links());
         generator.writeArrayFieldStart("streams");
         for (StreamStatus stream : status.streams()) {
             writeStream(stream);
@@ -60,6 +62,7 @@ public final class StatusJsonWriter {
         JsonFields.writeUnlessEmpty(generator, "site", stream.site());
         generator.writeStringField("region", stream.region());
         generator.writeStringField("state", stream.state());
+        generator.writeBooleanField("source_connected", stream.sourceConnected());
         JsonFields.writeTimestamp(generator, "committed_frontier", stream.committedFrontier());
         JsonFields.writeTimestamp(generator, "live_frontier", stream.liveFrontier());
         generator.writeArrayFieldStart("abandoned_spans");
@@ -79,6 +82,8 @@ public final class StatusJsonWriter {
         generator.writeStringField("max_delay", Durations.formatDuration(query.maxDelayNanos()));
         writeProgress(query.state(), query.stableFrontier(), query.liveFrontier(), query.missing());
         writeCorrection(query.findCorrection());
+        writeBlockers(query.blockers());
+        generator.writeObjectField("stages", query.stages());
         generator.writeArrayFieldStart("fragments");
         for (FragmentStatus fragment : query.fragments()) {
             generator.writeStartObject();
@@ -94,6 +99,18 @@ public final class StatusJsonWriter {
         }
         generator.writeEndArray();
         generator.writeEndObject();
+    }
+
+    private void writeBlockers(List<Blocker> blockers) throws IOException {
+        generator.writeArrayFieldStart("blockers");
+        for (Blocker blocker : blockers) {
+            generator.writeStartObject();
+            JsonFields.writeEnum(generator, "cause", blocker.cause());
+            generator.writeStringField("detail", blocker.detail());
+            JsonFields.writeMissing(generator, List.of(blocker.input()));
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
     }
 
     private void writeCorrection(ClusterStatus.@Nullable Correction correction) throws IOException {

@@ -7,6 +7,9 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.australis.cluster.ingest.store.DiskSpace;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.ingest.StreamAdministration;
@@ -33,10 +36,12 @@ public final class StatusService {
     private static final RpcMethod<ReportRequest, NodeReport> GET_NODE_REPORT =
             new RpcMethod<>("get_node_report", ReportRequest.class, NodeReport.class);
 
+    private static final long OVERLOAD_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+
     /** {@code queryId} selects the fragments of one query, or is 0 for all. */
     record ReportRequest(long queryId) {}
 
-    record NodeReport(boolean ready, long heapUsedBytes, List<FragmentStatus> fragments) {}
+    record NodeReport(boolean ready, long heapUsedBytes, boolean diskLow, boolean overloaded, List<FragmentStatus> fragments) {}
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
@@ -58,7 +63,7 @@ public final class StatusService {
     }
 
     public void start() {
-        endpoint.rpc().register(GET_NODE_REPORT, request -> CompletableFuture.completedFuture(createReport(request)));
+        endpoint.rpc().register(GET_NODE_REPORT, request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
         endpoint.rpc().register(AdminMethods.GET_STATUS, this::getStatus);
     }
 
@@ -69,10 +74,23 @@ public final class StatusService {
                 .thenApply(NodeReport::fragments);
     }
 
-    private NodeReport createReport(ReportRequest request) {
+    /** Completes with whether a new computation waits for longer than {@link #OVERLOAD_DELAY_NANOS}. */
+    private CompletableFuture<Boolean> probeOverload() {
+        CompletableFuture<Boolean> overloaded = new CompletableFuture<>();
+        Scheduler.Timer timer = endpoint.scheduler().schedule(OVERLOAD_DELAY_NANOS, () -> overloaded.complete(true));
+        endpoint.scheduler().executeComputation(Timestamps.SECOND, () -> {
+            timer.cancel();
+            overloaded.complete(false);
+        });
+        return overloaded;
+    }
+
+    private NodeReport createReport(ReportRequest request, boolean overloaded) {
         return new NodeReport(
                 catalog.getSnapshot().getVersion() > 0,
                 heapUsedBytes.getAsLong(),
+ DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
+ overloaded,
                 localFragments.get().stream()
                         .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
                         .toList());
@@ -113,7 +131,7 @@ public final class StatusService {
                         .call(node.name(), GET_NODE_REPORT, new ReportRequest(queryId), NodeProbe.TIMEOUT_NANOS)
                         .handle((report, error) -> {
                             if (error != null) {
-                                return new NodeStatus(node.name(), node.region(), node.url(), false, false, 0);
+                                return new NodeStatus(node.name(), node.region(), node.url(), false, false, 0, false, false);
                             }
                             fragments.addAll(report.fragments());
                             return new NodeStatus(
@@ -122,26 +140,36 @@ public final class StatusService {
                                     node.url(),
                                     true,
                                     report.ready(),
-                                    report.heapUsedBytes());
+                                    report.heapUsedBytes(), report.diskLow(), report.overloaded());
                         }))
                 .toList());
         CompletableFuture<List<List<StreamStatus>>> streamsByTable = Futures.collectAll(tables.stream()
                 .filter(table -> !snapshot.get(TableEntry.KIND, table).streams().isEmpty())
                 .map(streams::listStreamStatuses)
                 .toList());
-        return nodes.thenCombine(
-                streamsByTable,
-                (nodeStatuses, streamStatuses) -> new ClusterStatus(
-                        catalog.isAvailable() && new RegionTopology(endpoint.config(), catalog).isMeasured(),
-                        catalog.isAvailable(),
-                        nodeStatuses,
-                        streamStatuses.stream().flatMap(List::stream).toList(),
-                        queries.stream()
-                                .map(query -> summarizeQuery(query, fragments))
-                                .toList()));
+        return nodes.thenCombine(streamsByTable, (nodeStatuses, tableStatuses) -> {
+            List<StreamStatus> streamStatuses = tableStatuses.stream().flatMap(List::stream).toList();
+            BlockerDiagnosis diagnosis = new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses);
+            RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
+            return new ClusterStatus(
+                    catalog.isAvailable() && topology.isMeasured(),
+                    catalog.isAvailable(),
+                    nodeStatuses,
+                    listLinks(topology),
+                    streamStatuses,
+                    queries.stream().map(query -> summarizeQuery(query, fragments, diagnosis)).toList());
+        });
     }
 
-    private static QueryStatus summarizeQuery(QueryEntry query, List<FragmentStatus> allFragments) {
+    private static List<ClusterStatus.RegionLink> listLinks(RegionTopology topology) {
+        return topology.listRegions().stream()
+                .flatMap(first -> topology.listRegions().stream()
+                        .filter(second -> first.compareTo(second) < 0)
+                        .map(second -> new ClusterStatus.RegionLink(first, second, topology.getRoundTripNanos(first, second))))
+                .toList();
+    }
+
+    private static QueryStatus summarizeQuery(QueryEntry query, List<FragmentStatus> allFragments, BlockerDiagnosis diagnosis) {
         List<FragmentStatus> fragments = allFragments.stream()
                 .filter(fragment -> fragment.queryId() == query.id())
                 .sorted(Comparator.comparingInt(FragmentStatus::stage)
@@ -149,13 +177,10 @@ public final class StatusService {
                         .thenComparing(FragmentStatus::node))
                 .toList();
         int outputStage = query.stages().size() - 1;
-        MissingInput missingOutput = new MissingInput(
-                MissingInput.Cause.ABSENT,
-                "",
-                "",
-                List.of(),
-                query.name() + " stage " + (outputStage + 1),
-                query.start());
+        List<MissingInput> missingOutput = List.of(MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), outputStage, 0, query.start()));
+        List<ClusterStatus.StageStatus> stages = query.stages().stream()
+                .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
+                .toList();
         return fragments.stream()
                 .filter(fragment -> fragment.stage() == outputStage)
                 .max(Comparator.comparing((FragmentStatus fragment) -> fragment.state() != FeedState.STALLED)
@@ -167,7 +192,7 @@ public final class StatusService {
                         query.maxDelayNanos(),
                         output.stableFrontier(),
                         output.liveFrontier(),
-                        output.missing(),
+                        output.missing(), diagnosis.listBlockers(query, output.missing(), output.liveFrontier()), stages,
                         fragments))
                 .orElse(new QueryStatus(
                         query.name(),
@@ -175,7 +200,7 @@ public final class StatusService {
                         query.maxDelayNanos(),
                         query.start(),
                         query.start(),
-                        List.of(missingOutput),
+                        missingOutput, diagnosis.listBlockers(query, missingOutput, query.start()), stages,
                         fragments));
     }
 }

@@ -59,7 +59,7 @@ final class HostedPartition implements Member.Listener {
         member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
         sequencer = new Sequencer(member);
         gateway = new SourceGateway(member, sequencer);
-        coordinator = new StreamCoordinator(member);
+        coordinator = new StreamCoordinator(member, gateway::isSourceConnected);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
         trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);

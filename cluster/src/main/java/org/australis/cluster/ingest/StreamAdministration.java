@@ -92,7 +92,7 @@ public final class StreamAdministration {
                                     "unknown",
                                     stream.start(),
                                     stream.start(),
-                                    List.of())))
+                                    List.of(), false)))
                     .toList();
         });
     }

@@ -16,11 +16,24 @@ public record ClusterStatus(
         boolean ready,
         boolean catalogAvailable,
         List<NodeStatus> nodes,
+        List<RegionLink> links,
         List<StreamStatus> streams,
         List<QueryStatus> queries) {
-    /** A node. {@code ready} means that it answered and has a copy of the catalog. */
+    /** The round trip between two regions, as the catalog records it. */
+    public record RegionLink(String firstRegion, String secondRegion, long roundTripNanos) {}
+
+    /** A stage's delay budget, and the nodes that are assigned to it, whether or not they answer. */
+    public record StageStatus(long deadlineNanos, List<List<String>> replicasByPartition) {}
+
+    /**
+     * A node.
+     *
+     * @param ready whether it answered and has a copy of the catalog
+     * @param diskLow whether it refuses some input for lack of disk space
+     * @param overloaded whether live work was queued for over 200 ms
+     */
     public record NodeStatus(
-            String name, String region, String url, boolean reachable, boolean ready, long heapUsedBytes) {}
+            String name, String region, String url, boolean reachable, boolean ready, long heapUsedBytes, boolean diskLow, boolean overloaded) {}
 
     /** A stream. {@code state} is active, paused, closed or unknown. A pause or close abandons its holes. */
     public record StreamStatus(
@@ -31,7 +44,8 @@ public record ClusterStatus(
             String state,
             long committedFrontier,
             long liveFrontier,
-            List<Span> abandonedSpans) {}
+            List<Span> abandonedSpans,
+            boolean sourceConnected) {}
 
     /** A query. The state, frontiers and missing input are those of its most advanced output replica. */
     public record QueryStatus(
@@ -41,6 +55,8 @@ public record ClusterStatus(
             long stableFrontier,
             long liveFrontier,
             List<MissingInput> missing,
+            List<Blocker> blockers,
+            List<StageStatus> stages,
             List<FragmentStatus> fragments) {
         /** Returns the correction of the most advanced output replica, or null unless the query is correcting. */
         public @Nullable Correction findCorrection() {

@@ -50,6 +50,7 @@ public final class ApiRouter implements HttpHandler {
         TableHandler tables = new TableHandler(client, node);
         EventStreamHandler events = new EventStreamHandler(client);
         routes = List.of(
+                new Route("GET", ConsoleFiles.PATH_PATTERN, Permission.PUBLIC, Set.of(), ConsoleFiles::sendFile),
                 new Route("GET", "/healthz", Permission.PUBLIC, Set.of(), (exchange, _) -> {
                     node.checkHealth();
                     exchange.respondWithJson(Map.of("status", "ok"));

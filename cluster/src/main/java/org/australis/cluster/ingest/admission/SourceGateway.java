@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import org.australis.protocol.security.Role;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.StreamSets;
 import org.australis.cluster.ingest.replication.Member;
@@ -63,6 +64,12 @@ public final class SourceGateway {
                 session.send(new MemberMessage.Commit(committed)::write);
             }
         });
+    }
+
+    /** A node that forwards HTTP requests keeps its session when their sender is gone, so it does not count. */
+    public boolean isSourceConnected(int streamIndex) {
+        return watchers.entrySet().stream()
+                .anyMatch(watcher -> watcher.getValue().streams.get(streamIndex) && watcher.getKey().getPrincipal().role() != Role.NODE);
     }
 
     public void close() {

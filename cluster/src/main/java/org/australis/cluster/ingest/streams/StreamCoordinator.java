@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.australis.cluster.ingest.NewStream;
 import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
@@ -26,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 public final class StreamCoordinator {
     private final Member member;
     private final PartitionStore store;
+    private final IntPredicate isSourceConnected;
 
-    public StreamCoordinator(Member member) {
+    public StreamCoordinator(Member member, IntPredicate isSourceConnected) {
+        this.isSourceConnected = isSourceConnected;
         this.member = member;
         this.store = member.getStore();
     }
@@ -51,7 +54,8 @@ public final class StreamCoordinator {
                     stream.getState().name().toLowerCase(Locale.ROOT),
                     stream.getCoverage().getFrontier(),
                     store.getView().getStreams().get(index).getLiveFrontier(),
-                    stream.getAbandonedSpans().toList()));
+                    stream.getAbandonedSpans().toList(),
+ isSourceConnected.test(index)));
         }
         return CompletableFuture.completedFuture(new StreamMethods.Description(
                 store.getLogged().getLatestTime(), PauseFiller.findActiveFrontier(store.getLogged()), statuses));

@@ -1,0 +1,31 @@
+// Describes how far a query or fragment has come, and what it waits for.
+/** @import { Blocker, Progress } from "./types" */
+import { createBadge, createElement } from "./elements.js";
+
+/**
+ * @param {string | null} later
+ * @param {string | null} earlier
+ */
+export function formatLag(later, earlier) {
+  return later && earlier ? `${(Math.max(0, Date.parse(later) - Date.parse(earlier)) / 1000).toFixed(1)} s` : "";
+}
+
+/** @param {Blocker} blocker */
+export function describeBlocker({ cause, missing: [input] }) {
+  const sites = input.sites?.length ? ` (site ${input.sites.join(", ")})` : "";
+  return `${input.fragment ?? `${input.table} in ${input.region}${sites}`}: ${cause.replace("_", " ")}`;
+}
+
+/** @param {Progress} progress */
+export function createStateLabel({ state, correction }) {
+  const label = createElement("span", {}, createBadge(state));
+  if (correction) {
+    const remaining = correction.remaining_seconds === undefined ? "" : `, ${correction.remaining_seconds} s remaining`;
+    label.append(
+      " ",
+      createElement("progress", { value: correction.progress }),
+      ` ${Math.floor(100 * correction.progress)}%${remaining}`,
+    );
+  }
+  return label;
+}

@@ -1,0 +1,98 @@
+// The page of one query: its state, stages and live results.
+/** @import { Page, Query, Status } from "./types" */
+import { createBadge, createElement, createError, createSection, createTable } from "./elements.js";
+import { followResults } from "./live-results.js";
+import { createStateLabel, describeBlocker, formatLag } from "./progress.js";
+import { createTimeline, getTimelineMillis, recordState } from "./timeline.js";
+
+/**
+ * @param {string} name
+ * @param {AbortSignal} signal
+ * @returns {Page}
+ */
+export function createQueryPage(name, signal) {
+  const summary = createElement("div");
+  const stages = createElement("div");
+  const plot = createElement("div");
+  const results = createElement("div");
+  /** @type {Query | undefined} */
+  let latestQuery;
+  return {
+    sections: [
+      createSection(name, "wide", summary),
+      createSection("Sky", "half", plot),
+      createSection("Latest rows", "half", results),
+      createSection("Stages", "wide", stages),
+    ],
+    statusPath: `v1/queries/${encodeURIComponent(name)}/status`,
+    showStatus(status) {
+      const [query] = status.queries;
+      if (!latestQuery) {
+        followResults(() => latestQuery ?? query, results, plot, signal);
+      }
+      latestQuery = query;
+      recordState(query.name, query.state);
+      summary.replaceChildren(...createSummary(query));
+      stages.replaceChildren(createStageTable(query, status));
+    },
+  };
+}
+
+/** @param {Query} query */
+function createSummary(query) {
+  const frontier = query.ended ? "The output has ended." : `Stable up to ${query.stable_frontier ?? "its start"}.`;
+  return [
+    createElement("p", {}, createStateLabel(query), ` Max delay ${query.max_delay}. ${frontier}`),
+    ...query.blockers.map((blocker) =>
+      createElement(
+        "p",
+        {},
+        `Waiting for ${describeBlocker(blocker)} since ${blocker.missing[0].since ?? "the start"} (${blocker.detail}).`,
+      ),
+    ),
+    createElement("p", {}, createTimeline(query.name)),
+    createElement(
+      "div",
+      { class: "axis note" },
+      createElement("span", {}, `${Math.round(getTimelineMillis() / 1000)} s ago`),
+      "now",
+    ),
+  ];
+}
+
+/**
+ * A lag is the event time by which a frontier trails the newest input.
+ * @param {Query} query
+ * @param {Status} status
+ */
+function createStageTable(query, status) {
+  const inputMillis = status.streams.reduce(
+    (latest, stream) => (stream.live_frontier ? Math.max(latest, Date.parse(stream.live_frontier)) : latest),
+    -Infinity,
+  );
+  const inputFrontier = Number.isFinite(inputMillis) ? new Date(inputMillis).toISOString() : null;
+  const rows = query.stages.flatMap((stage, stageIndex) =>
+    stage.replicas_by_partition.flatMap((nodes, partition) =>
+      nodes.map((node) => {
+        const fragment = query.fragments.find(
+          (candidate) => candidate.stage === stageIndex && candidate.partition === partition && candidate.node === node,
+        );
+        const cells = [`${stageIndex + 1}`, `${partition + 1}`, node, `${Math.round(stage.deadline_nanos / 1e6)} ms`];
+        return fragment
+          ? [
+              ...cells,
+              fragment.failure ? createError(fragment.failure) : createStateLabel(fragment),
+              formatLag(inputFrontier, fragment.live_frontier),
+              formatLag(inputFrontier, fragment.stable_frontier),
+              `${Math.ceil(fragment.state_bytes / 1024)} KiB`,
+              `${fragment.error_count}`,
+            ]
+          : [...cells, createBadge("unreachable"), "", "", "", ""];
+      }),
+    ),
+  );
+  return createTable(
+    ["Stage", "Partition", "Node", "Budget", "State", "Live lag", "Stable lag", "State size", "Errors"],
+    rows,
+  );
+}

@@ -1,0 +1,45 @@
+// The SQL editor.
+/** @import { SqlResult } from "./types" */
+import { sendRequest } from "./api.js";
+import { createElement, createError, createSection, createTable } from "./elements.js";
+
+const DRAFT_KEY = "australis-sql";
+
+/** @returns {Element} */
+export function createSqlEditor() {
+  const editor = createElement(
+    "textarea",
+    { spellcheck: "false", "aria-label": "Statements" },
+    sessionStorage.getItem(DRAFT_KEY) ?? "SHOW QUERIES;",
+  );
+  const button = createElement("button", { type: "button" }, "Run (Ctrl+Enter)");
+  const output = createElement("div");
+  editor.oninput = () => sessionStorage.setItem(DRAFT_KEY, editor.value);
+  editor.onkeydown = (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
+      button.click();
+    }
+  };
+  button.onclick = async () => {
+    button.disabled = true;
+    output.replaceChildren("Running…");
+    try {
+      const response = await sendRequest("v1/sql", { method: "POST", body: editor.value });
+      output.replaceChildren(...(await response.json()).results.map(createResult));
+    } catch (error) {
+      output.replaceChildren(createError(error));
+    }
+    button.disabled = false;
+  };
+  return createSection("SQL", "wide", editor, createElement("p", {}, button), output);
+}
+
+/** @param {SqlResult} result */
+function createResult({ message, columns, rows }) {
+  return columns.length === 0
+    ? createElement("p", {}, message)
+    : createTable(
+        columns,
+        rows.map((row) => row.map(String)),
+      );
+}

@@ -1,0 +1,48 @@
+// The parts of the HTTP API's JSON that the console reads. See docs/http.md.
+export type State = "stable" | "tentative" | "correcting" | "stalled";
+export type Missing = { table?: string; region?: string; sites?: string[]; fragment?: string; since: string | null };
+export type Progress = {
+  state: State;
+  ended: boolean;
+  stable_frontier: string | null;
+  live_frontier: string | null;
+  correction?: { progress: number; remaining_seconds?: number };
+};
+export type Fragment = Progress & {
+  stage: number;
+  partition: number;
+  node: string;
+  state_bytes: number;
+  error_count: number;
+  failure?: string;
+};
+export type Blocker = { cause: string; detail: string; missing: Missing[] };
+export type Query = Progress & {
+  name: string;
+  max_delay: string;
+  blockers: Blocker[];
+  stages: { deadline_nanos: number; replicas_by_partition: string[][] }[];
+  fragments: Fragment[];
+};
+export type ClusterNode = {
+  name: string;
+  region: string;
+  reachable: boolean;
+  ready: boolean;
+  disk_low: boolean;
+  overloaded: boolean;
+  heap_used_bytes: number;
+};
+export type Status = {
+  catalog_available: boolean;
+  nodes: ClusterNode[];
+  links: { first_region: string; second_region: string; round_trip_nanos: number }[];
+  streams: { region: string; state: string; live_frontier: string | null }[];
+  queries: Query[];
+};
+export type Row = { time: string; values: Record<string, unknown> };
+export type SpanEvent = { type: "stable" | "tentative" | "undo"; from: string | null; to: string | null; rows?: Row[] };
+export type QueryEvent = SpanEvent | { type: "status"; state: State } | { type: "error"; message: string };
+export type ResultRow = Row & { state: string; sortKey: string };
+export type SqlResult = { message: string; columns: string[]; rows: unknown[][] };
+export type Page = { sections: Element[]; statusPath: string; showStatus: (status: Status) => void };
