@@ -50,7 +50,10 @@ final class StatusPrinter {
         output.println();
         List<List<String>> blockers = status.queries().stream()
                 .flatMap(query -> query.blockers().stream())
-                .map(blocker -> List.of(describeMissingInput(blocker.input()), formatEnum(blocker.cause()).replace('_', ' '), blocker.detail()))
+                .map(blocker -> List.of(
+                        describeMissingInput(blocker.input()),
+                        formatEnum(blocker.cause()).replace('_', ' '),
+                        blocker.detail()))
                 .toList();
         if (!blockers.isEmpty()) {
             TextTable.printTable(output, List.of("BLOCKED BY", "CAUSE", "DETAIL"), blockers);
@@ -101,7 +104,9 @@ final class StatusPrinter {
     }
 
     private static List<String> formatNode(NodeStatus node) {
-        String state = !node.reachable() ? "unreachable" : !node.ready() ? "starting" : node.diskLow() ? "disk low" : node.overloaded() ? "overloaded" : "ready";
+        String state = !node.reachable()
+                ? "unreachable"
+                : !node.ready() ? "starting" : node.diskLow() ? "disk low" : node.overloaded() ? "overloaded" : "ready";
         String heap = node.reachable() ? (node.heapUsedBytes() >> 20) + " MiB" : "";
         return List.of(node.name(), node.region(), state, heap, node.url());
     }

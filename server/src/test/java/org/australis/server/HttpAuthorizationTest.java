@@ -26,16 +26,26 @@ import org.junit.jupiter.api.io.TempDir;
 class HttpAuthorizationTest extends AuthorizationFixture {
     private static final String CONSOLE_FILE = "(|[a-z-]+\\.js|[a-z-]+\\.css)";
     private static final Map<String, String> ROLES_BY_ROUTE = Map.of(
-            "GET /" + CONSOLE_FILE, "public",
-            "GET /healthz", "public",
-            "GET /readyz", "public",
-            "POST /v1/sql", "admin",
-            "POST /v1/tables/([^/]+)/segments", "admin ingest",
-            "POST /v1/tables/([^/]+)/rows", "admin",
-            "GET /v1/queries/([^/]+)/events", "admin read",
-            "GET /v1/queries/([^/]+)/status", "admin read ingest",
-            "GET /v1/status", "admin read ingest",
-            "GET /metrics", "admin read");
+            "GET /" + CONSOLE_FILE,
+            "public",
+            "GET /healthz",
+            "public",
+            "GET /readyz",
+            "public",
+            "POST /v1/sql",
+            "admin",
+            "POST /v1/tables/([^/]+)/segments",
+            "admin ingest",
+            "POST /v1/tables/([^/]+)/rows",
+            "admin",
+            "GET /v1/queries/([^/]+)/events",
+            "admin read",
+            "GET /v1/queries/([^/]+)/status",
+            "admin read ingest",
+            "GET /v1/status",
+            "admin read ingest",
+            "GET /metrics",
+            "admin read");
 
     private HttpClient http;
 
@@ -57,7 +67,10 @@ class HttpAuthorizationTest extends AuthorizationFixture {
     void eachRouteAdmitsOnlyItsRoles() throws Exception {
         assertThat(getNode().getRouter().listRoutes()).containsExactlyInAnyOrderElementsOf(ROLES_BY_ROUTE.keySet());
         for (Map.Entry<String, String> route : ROLES_BY_ROUTE.entrySet()) {
-            String[] request = route.getKey().replace("([^/]+)", "absent").replace(CONSOLE_FILE, "").split(" ", 2);
+            String[] request = route.getKey()
+                    .replace("([^/]+)", "absent")
+                    .replace(CONSOLE_FILE, "")
+                    .split(" ", 2);
             for (Map.Entry<String, String> token : tokens.entrySet()) {
                 var status = assertThat(sendRequest(request[0], getNode().getUrl() + request[1], token.getValue(), "")
                                 .statusCode())

@@ -8,7 +8,6 @@ import static org.australis.simulation.Scenarios.getNode;
 
 import java.util.List;
 import org.australis.protocol.admin.Blocker;
-import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
 
 /** The status of a query names what it waits for, since when and why. */
@@ -33,7 +32,9 @@ class BlockerTest {
     void namesTheLinkOfAnIsolatedRegion() {
         simulation.getNetwork().isolate("r2");
         simulation.runFor(10 * SECOND);
-        assertThat(listBlockers()).extracting(blocker -> blocker.cause() + " " + blocker.input().region()).containsOnly("LINK r2");
+        assertThat(listBlockers())
+                .extracting(blocker -> blocker.cause() + " " + blocker.input().region())
+                .containsOnly("LINK r2");
     }
 
     @Test
@@ -50,13 +51,20 @@ class BlockerTest {
 
     @Test
     void namesFullDisks() {
-        simulation.getCluster().getConfig().nodes().forEach(node -> getNode(simulation, node.name()).getDisk().setCapacity(32 << 20));
+        simulation
+                .getCluster()
+                .getConfig()
+                .nodes()
+                .forEach(node -> getNode(simulation, node.name()).getDisk().setCapacity(32 << 20));
         simulation.runFor(8 * SECOND);
         assertThat(listBlockers()).extracting(Blocker::cause).containsOnly(Blocker.Cause.DISK);
     }
 
     private List<Blocker> listBlockers() {
         SimulatedCluster cluster = simulation.getCluster();
-        return cluster.await(cluster.getAdmin().getStatus(EVENTS.name())).queries().getFirst().blockers();
+        return cluster.await(cluster.getAdmin().getStatus(EVENTS.name()))
+                .queries()
+                .getFirst()
+                .blockers();
     }
 }

@@ -30,7 +30,10 @@ final class BlockerDiagnosis {
     BlockerDiagnosis(CatalogSnapshot snapshot, List<NodeStatus> nodes, List<StreamStatus> streams) {
         this.snapshot = snapshot;
         this.nodes = nodes;
-        reachableRegions = nodes.stream().filter(NodeStatus::reachable).map(NodeStatus::region).collect(Collectors.toSet());
+        reachableRegions = nodes.stream()
+                .filter(NodeStatus::reachable)
+                .map(NodeStatus::region)
+                .collect(Collectors.toSet());
         streamsByPartition = streams.stream()
                 .filter(stream -> stream.state().equals("active"))
                 .collect(Collectors.groupingBy(stream -> new PartitionId(stream.table(), stream.region())));
@@ -45,11 +48,15 @@ final class BlockerDiagnosis {
             Optional<Blocker> producerBlocker = diagnoseNodes(input, listProducers(query, input));
             // A source fails over to another member, so a member that does not answer cannot explain its silence.
             boolean isCausedBySource = !sourceBlockers.isEmpty()
-                    && producerBlocker.filter(blocker -> blocker.cause() == Cause.DISK || blocker.cause() == Cause.OVERLOAD).isEmpty();
+                    && producerBlocker
+                            .filter(blocker -> blocker.cause() == Cause.DISK || blocker.cause() == Cause.OVERLOAD)
+                            .isEmpty();
             if (isCausedBySource) {
                 blockers.addAll(sourceBlockers);
             } else if (input.cause() != MissingInput.Cause.PAUSED) {
-                blockers.add(producerBlocker.or(() -> diagnoseNodes(input, listReplicas(query, _ -> true))).orElseGet(() -> createDefaultBlocker(input)));
+                blockers.add(producerBlocker
+                        .or(() -> diagnoseNodes(input, listReplicas(query, _ -> true)))
+                        .orElseGet(() -> createDefaultBlocker(input)));
             }
         }
         return blockers;
@@ -61,15 +68,26 @@ final class BlockerDiagnosis {
             return List.of();
         }
         Map<Cause, Set<String>> sitesByCause = new EnumMap<>(Cause.class);
-        for (StreamStatus stream : streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of())) {
+        for (StreamStatus stream :
+                streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of())) {
             String site = stream.site().isEmpty() ? stream.name() : stream.site();
             if (stream.liveFrontier() < expectedFrontier && input.sites().contains(site)) {
-                sitesByCause.computeIfAbsent(stream.sourceConnected() ? Cause.PIPELINE_SILENT : Cause.SOURCE_DOWN, _ -> new LinkedHashSet<>()).add(site);
+                sitesByCause
+                        .computeIfAbsent(
+                                stream.sourceConnected() ? Cause.PIPELINE_SILENT : Cause.SOURCE_DOWN,
+                                _ -> new LinkedHashSet<>())
+                        .add(site);
             }
         }
         return sitesByCause.entrySet().stream()
                 .map(group -> new Blocker(
-                        new MissingInput(input.cause(), input.table(), input.region(), List.copyOf(group.getValue()), "", input.since()),
+                        new MissingInput(
+                                input.cause(),
+                                input.table(),
+                                input.region(),
+                                List.copyOf(group.getValue()),
+                                "",
+                                input.since()),
                         group.getKey(),
                         group.getKey() == Cause.SOURCE_DOWN
                                 ? "no source is connected; the source or its uplink is down"
@@ -78,24 +96,39 @@ final class BlockerDiagnosis {
     }
 
     private Optional<Blocker> diagnoseNodes(MissingInput input, List<String> nodeNames) {
-        List<NodeStatus> suspects = nodes.stream().filter(node -> nodeNames.contains(node.name())).toList();
+        List<NodeStatus> suspects =
+                nodes.stream().filter(node -> nodeNames.contains(node.name())).toList();
         return findBlocker(input, suspects, NodeStatus::diskLow, Cause.DISK, "the disk is nearly full on ")
-                .or(() -> findBlocker(input, suspects, node -> !reachableRegions.contains(node.region()), Cause.LINK, "no node answers in the region of "))
+                .or(() -> findBlocker(
+                        input,
+                        suspects,
+                        node -> !reachableRegions.contains(node.region()),
+                        Cause.LINK,
+                        "no node answers in the region of "))
                 .or(() -> findBlocker(input, suspects, node -> !node.reachable(), Cause.NODE_DOWN, "no answer from "))
-                .or(() -> findBlocker(input, suspects, NodeStatus::overloaded, Cause.OVERLOAD, "live work is queued on "));
+                .or(() -> findBlocker(
+                        input, suspects, NodeStatus::overloaded, Cause.OVERLOAD, "live work is queued on "));
     }
 
     private static Optional<Blocker> findBlocker(
-            MissingInput input, List<NodeStatus> suspects, Predicate<NodeStatus> isFaulty, Cause cause, String detailPrefix) {
-        List<String> names = suspects.stream().filter(isFaulty).map(NodeStatus::name).toList();
-        return names.isEmpty() ? Optional.empty() : Optional.of(new Blocker(input, cause, detailPrefix + String.join(", ", names)));
+            MissingInput input,
+            List<NodeStatus> suspects,
+            Predicate<NodeStatus> isFaulty,
+            Cause cause,
+            String detailPrefix) {
+        List<String> names =
+                suspects.stream().filter(isFaulty).map(NodeStatus::name).toList();
+        return names.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Blocker(input, cause, detailPrefix + String.join(", ", names)));
     }
 
     private static Blocker createDefaultBlocker(MissingInput input) {
         return switch (input.cause()) {
             case BACKLOG -> new Blocker(input, Cause.RECOVERY, "the backlog is being transferred or processed");
             case UNCOMMITTED -> new Blocker(input, Cause.RECOVERY, "the ingest members have not committed it yet");
-            case ABSENT, PAUSED -> new Blocker(input, Cause.LINK, "all nodes answer, but the input does not reach the query's replicas");
+            case ABSENT, PAUSED ->
+                new Blocker(input, Cause.LINK, "all nodes answer, but the input does not reach the query's replicas");
         };
     }
 
@@ -103,15 +136,20 @@ final class BlockerDiagnosis {
         if (!input.fragment().isEmpty()) {
             return listReplicas(query, input.fragment()::equals);
         }
-        PartitionEntry partition = snapshot.find(PartitionEntry.KIND, new PartitionId(input.table(), input.region()).toString());
+        PartitionEntry partition =
+                snapshot.find(PartitionEntry.KIND, new PartitionId(input.table(), input.region()).toString());
         return partition == null ? List.of() : partition.members();
     }
 
     private static List<String> listReplicas(QueryEntry query, Predicate<String> matchesFragmentName) {
         List<String> replicas = new ArrayList<>();
         for (int stage = 0; stage < query.stages().size(); stage++) {
-            for (int partition = 0; partition < query.stages().get(stage).replicasByPartition().size(); partition++) {
-                if (matchesFragmentName.test(MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), stage, partition, 0).fragment())) {
+            for (int partition = 0;
+                    partition < query.stages().get(stage).replicasByPartition().size();
+                    partition++) {
+                if (matchesFragmentName.test(
+                        MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), stage, partition, 0)
+                                .fragment())) {
                     replicas.addAll(query.listReplicas(stage, partition));
                 }
             }

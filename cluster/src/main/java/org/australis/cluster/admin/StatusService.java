@@ -7,16 +7,16 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.australis.cluster.ingest.store.DiskSpace;
-import org.australis.core.io.Scheduler;
-import org.australis.core.time.Timestamps;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.ingest.store.DiskSpace;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.placement.NodeProbe;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
@@ -41,7 +41,8 @@ public final class StatusService {
     /** {@code queryId} selects the fragments of one query, or is 0 for all. */
     record ReportRequest(long queryId) {}
 
-    record NodeReport(boolean ready, long heapUsedBytes, boolean diskLow, boolean overloaded, List<FragmentStatus> fragments) {}
+    record NodeReport(
+            boolean ready, long heapUsedBytes, boolean diskLow, boolean overloaded, List<FragmentStatus> fragments) {}
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
@@ -63,7 +64,10 @@ public final class StatusService {
     }
 
     public void start() {
-        endpoint.rpc().register(GET_NODE_REPORT, request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
+        endpoint.rpc()
+                .register(
+                        GET_NODE_REPORT,
+                        request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
         endpoint.rpc().register(AdminMethods.GET_STATUS, this::getStatus);
     }
 
@@ -89,8 +93,8 @@ public final class StatusService {
         return new NodeReport(
                 catalog.getSnapshot().getVersion() > 0,
                 heapUsedBytes.getAsLong(),
- DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
- overloaded,
+                DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
+                overloaded,
                 localFragments.get().stream()
                         .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
                         .toList());
@@ -131,7 +135,8 @@ public final class StatusService {
                         .call(node.name(), GET_NODE_REPORT, new ReportRequest(queryId), NodeProbe.TIMEOUT_NANOS)
                         .handle((report, error) -> {
                             if (error != null) {
-                                return new NodeStatus(node.name(), node.region(), node.url(), false, false, 0, false, false);
+                                return new NodeStatus(
+                                        node.name(), node.region(), node.url(), false, false, 0, false, false);
                             }
                             fragments.addAll(report.fragments());
                             return new NodeStatus(
@@ -140,7 +145,9 @@ public final class StatusService {
                                     node.url(),
                                     true,
                                     report.ready(),
-                                    report.heapUsedBytes(), report.diskLow(), report.overloaded());
+                                    report.heapUsedBytes(),
+                                    report.diskLow(),
+                                    report.overloaded());
                         }))
                 .toList());
         CompletableFuture<List<List<StreamStatus>>> streamsByTable = Futures.collectAll(tables.stream()
@@ -148,7 +155,8 @@ public final class StatusService {
                 .map(streams::listStreamStatuses)
                 .toList());
         return nodes.thenCombine(streamsByTable, (nodeStatuses, tableStatuses) -> {
-            List<StreamStatus> streamStatuses = tableStatuses.stream().flatMap(List::stream).toList();
+            List<StreamStatus> streamStatuses =
+                    tableStatuses.stream().flatMap(List::stream).toList();
             BlockerDiagnosis diagnosis = new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses);
             RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
             return new ClusterStatus(
@@ -157,7 +165,9 @@ public final class StatusService {
                     nodeStatuses,
                     listLinks(topology),
                     streamStatuses,
-                    queries.stream().map(query -> summarizeQuery(query, fragments, diagnosis)).toList());
+                    queries.stream()
+                            .map(query -> summarizeQuery(query, fragments, diagnosis))
+                            .toList());
         });
     }
 
@@ -165,11 +175,13 @@ public final class StatusService {
         return topology.listRegions().stream()
                 .flatMap(first -> topology.listRegions().stream()
                         .filter(second -> first.compareTo(second) < 0)
-                        .map(second -> new ClusterStatus.RegionLink(first, second, topology.getRoundTripNanos(first, second))))
+                        .map(second ->
+                                new ClusterStatus.RegionLink(first, second, topology.getRoundTripNanos(first, second))))
                 .toList();
     }
 
-    private static QueryStatus summarizeQuery(QueryEntry query, List<FragmentStatus> allFragments, BlockerDiagnosis diagnosis) {
+    private static QueryStatus summarizeQuery(
+            QueryEntry query, List<FragmentStatus> allFragments, BlockerDiagnosis diagnosis) {
         List<FragmentStatus> fragments = allFragments.stream()
                 .filter(fragment -> fragment.queryId() == query.id())
                 .sorted(Comparator.comparingInt(FragmentStatus::stage)
@@ -177,7 +189,8 @@ public final class StatusService {
                         .thenComparing(FragmentStatus::node))
                 .toList();
         int outputStage = query.stages().size() - 1;
-        List<MissingInput> missingOutput = List.of(MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), outputStage, 0, query.start()));
+        List<MissingInput> missingOutput = List.of(
+                MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), outputStage, 0, query.start()));
         List<ClusterStatus.StageStatus> stages = query.stages().stream()
                 .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
                 .toList();
@@ -192,7 +205,9 @@ public final class StatusService {
                         query.maxDelayNanos(),
                         output.stableFrontier(),
                         output.liveFrontier(),
-                        output.missing(), diagnosis.listBlockers(query, output.missing(), output.liveFrontier()), stages,
+                        output.missing(),
+                        diagnosis.listBlockers(query, output.missing(), output.liveFrontier()),
+                        stages,
                         fragments))
                 .orElse(new QueryStatus(
                         query.name(),
@@ -200,7 +215,9 @@ public final class StatusService {
                         query.maxDelayNanos(),
                         query.start(),
                         query.start(),
-                        missingOutput, diagnosis.listBlockers(query, missingOutput, query.start()), stages,
+                        missingOutput,
+                        diagnosis.listBlockers(query, missingOutput, query.start()),
+                        stages,
                         fragments));
     }
 }

@@ -92,7 +92,8 @@ public final class StreamAdministration {
                                     "unknown",
                                     stream.start(),
                                     stream.start(),
-                                    List.of(), false)))
+                                    List.of(),
+                                    false)))
                     .toList();
         });
     }

@@ -33,7 +33,14 @@ public record ClusterStatus(
      * @param overloaded whether live work was queued for over 200 ms
      */
     public record NodeStatus(
-            String name, String region, String url, boolean reachable, boolean ready, long heapUsedBytes, boolean diskLow, boolean overloaded) {}
+            String name,
+            String region,
+            String url,
+            boolean reachable,
+            boolean ready,
+            long heapUsedBytes,
+            boolean diskLow,
+            boolean overloaded) {}
 
     /** A stream. {@code state} is active, paused, closed or unknown. A pause or close abandons its holes. */
     public record StreamStatus(

@@ -29,7 +29,9 @@ public final class HttpResponses {
                 new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
-                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'")
+                .set(
+                        HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                        "default-src 'self'; img-src data:; frame-ancestors 'none'")
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         return response;
     }

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.australis.protocol.security.Role;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.StreamSets;
 import org.australis.cluster.ingest.replication.Member;
@@ -15,6 +14,7 @@ import org.australis.cluster.ingest.replication.Primary;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.store.SegmentRows;
 import org.australis.core.AustralisException;
+import org.australis.protocol.security.Role;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
@@ -69,7 +69,8 @@ public final class SourceGateway {
     /** A node that forwards HTTP requests keeps its session when their sender is gone, so it does not count. */
     public boolean isSourceConnected(int streamIndex) {
         return watchers.entrySet().stream()
-                .anyMatch(watcher -> watcher.getValue().streams.get(streamIndex) && watcher.getKey().getPrincipal().role() != Role.NODE);
+                .anyMatch(watcher -> watcher.getValue().streams.get(streamIndex)
+                        && watcher.getKey().getPrincipal().role() != Role.NODE);
     }
 
     public void close() {

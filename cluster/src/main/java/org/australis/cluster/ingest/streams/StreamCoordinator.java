@@ -55,7 +55,7 @@ public final class StreamCoordinator {
                     stream.getCoverage().getFrontier(),
                     store.getView().getStreams().get(index).getLiveFrontier(),
                     stream.getAbandonedSpans().toList(),
- isSourceConnected.test(index)));
+                    isSourceConnected.test(index)));
         }
         return CompletableFuture.completedFuture(new StreamMethods.Description(
                 store.getLogged().getLatestTime(), PauseFiller.findActiveFrontier(store.getLogged()), statuses));
