@@ -238,6 +238,8 @@ class KafkaCommandsTest extends SingleNodeFixture {
             }
             runWithInput(formatRows("2,2,20"), "ingest", "vetoed", "--all-streams", "--close")
                     .assertSuccess();
+            // Otherwise the publisher may or may not see a tentative revision first.
+            runCommand("subscribe", "counts", "--stable-only").assertSuccess();
             runCommand(command).assertSuccess();
             pollValues(consumer, values, 5);
         }

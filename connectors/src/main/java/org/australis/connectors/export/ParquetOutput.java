@@ -25,7 +25,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** Writes rows to a Parquet file with Snappy compression. Timestamps and intervals are nanoseconds, so no digit is lost. */
+/** Writes rows to a Parquet file with Zstandard compression. Timestamps and intervals are nanoseconds, so no digit is lost. */
 public final class ParquetOutput implements StableRecord.RowSink, Closeable {
     private final Schema schema;
     private final MessageType fileSchema;
@@ -87,7 +87,7 @@ public final class ParquetOutput implements StableRecord.RowSink, Closeable {
                 "australis",
                 schema.fields().stream().map(ParquetOutput::convertField).toList());
         writer = new WriterBuilder(file)
-                .withCompressionCodec(CompressionCodecName.SNAPPY)
+                .withCompressionCodec(CompressionCodecName.ZSTD)
                 .build();
     }
 

@@ -75,11 +75,11 @@ final class LineReader {
     }
 
     /**
-     * Returns the next lines that are in the buffer, end in LF or CRLF, and have paired quotes. Returns null if there are
-     * too few; the caller then reads a line.
+     * Returns the next lines that are in the buffer, end in LF or CRLF, and, if {@code quotesSpanLines}, have paired
+     * quotes. Returns null if there are too few; the caller then reads a line.
      */
     @Nullable
-    LineBlock readBlock() throws IOException {
+    LineBlock readBlock(boolean quotesSpanLines) throws IOException {
         if (unreadLine != null || lineCount < nextBlockLineCount) {
             return null;
         }
@@ -87,7 +87,7 @@ final class LineReader {
         if (findLineEnd(start) == end) {
             fillBuffer();
         }
-        IntArrayList lineStarts = findLineStarts();
+        IntArrayList lineStarts = findLineStarts(quotesSpanLines ? '"' : '\r');
         int count = lineStarts.size() - 1;
         if (count < MIN_BLOCK_LINE_COUNT) {
             nextBlockLineCount = lineCount + count + 1;
@@ -115,10 +115,12 @@ final class LineReader {
     }
 
     /** Returns the offsets from {@link #start} of the lines that can form a block, and of their end. */
-    private IntArrayList findLineStarts() {
+    private IntArrayList findLineStarts(char highestSpecialByte) {
         IntArrayList lineStarts = IntArrayList.of(0);
         boolean isQuoted = false;
-        for (int index = findLowByte(start); index < end; index = findLowByte(index + 1)) {
+        for (int index = findLowByte(start, highestSpecialByte);
+                index < end;
+                index = findLowByte(index + 1, highestSpecialByte)) {
             byte next = buffer[index];
             isQuoted ^= next == '"';
             if (next == '\n' && !isQuoted && !markers.isMarker(buffer, start + lineStarts.topInt(), index)) {
@@ -131,9 +133,9 @@ final class LineReader {
     }
 
     /** Finds the next byte that can be a quote or a line terminator, with one comparison per byte. */
-    private int findLowByte(int from) {
+    private int findLowByte(int from, char highestSpecialByte) {
         int index = from;
-        while (index < end && buffer[index] > '"') {
+        while (index < end && buffer[index] > highestSpecialByte) {
             index++;
         }
         return index;

@@ -62,7 +62,7 @@ final class RecordReader {
             throw input.createError(titles.getLineNumber(0), "a row of data is above the header");
         }
         try {
-            for (TextRecord line; (line = readLineAfterBlocks(lines, converter)) != null; ) {
+            for (TextRecord line; (line = readLineAfterBlocks(lines, format, converter)) != null; ) {
                 if (rules.layout().isRecord(line.text())) {
                     addRecord(format.hasOpenQuote(line.text()) ? readQuotedLines(line, lines) : line);
                 }
@@ -73,9 +73,9 @@ final class RecordReader {
     }
 
     /** Hands out the blocks of plain lines, and returns the line after them. */
-    private @Nullable TextRecord readLineAfterBlocks(LineReader lines, RecordConverter blockConverter)
-            throws IOException {
-        for (LineBlock next; (next = lines.readBlock()) != null; ) {
+    private @Nullable TextRecord readLineAfterBlocks(
+            LineReader lines, RecordFormat format, RecordConverter blockConverter) throws IOException {
+        for (LineBlock next; (next = lines.readBlock(format instanceof DelimitedFormat)) != null; ) {
             endChunk();
             LineBlock block = next;
             context.tasks().accept(() -> blockConverter.convertLines(block));

@@ -4,7 +4,9 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.australis.core.value.NumberParser;
 import org.australis.core.value.Values;
+import org.jspecify.annotations.Nullable;
 
 /** Converts between degrees and coordinates in hours or degrees, minutes and seconds. */
 public final class Sexagesimal {
@@ -50,6 +52,10 @@ public final class Sexagesimal {
     }
 
     private static double parseSexagesimal(String text, int maximum, String format) throws EvaluationException {
+        double[] canonicalFields = parseCanonicalFields(text);
+        if (canonicalFields != null) {
+            return combineFields(text, canonicalFields, text.startsWith("-"), maximum);
+        }
         Matcher matcher = SEXAGESIMAL.matcher(text.strip());
         if (!matcher.matches()) {
             throw new EvaluationException(Values.quoteText(text) + " is not a coordinate of the form " + format);
@@ -58,15 +64,47 @@ public final class Sexagesimal {
         for (int index = 0; index < fields.length && matcher.group(index + 2) != null; index++) {
             boolean isLast = index == fields.length - 1 || matcher.group(index + 3) == null;
             String fraction = isLast ? Objects.requireNonNullElse(matcher.group(5), "") : "";
-            fields[index] = Double.parseDouble(matcher.group(index + 2) + fraction);
+            fields[index] = NumberParser.parseDouble(matcher.group(index + 2) + fraction);
         }
+        return combineFields(
+                text, fields, !matcher.group(1).isEmpty() && !matcher.group(1).equals("+"), maximum);
+    }
+
+    /** Parses {@code [+-]d[d]:m[m]:s[s][.fraction]} without the regular expression. Returns null for any other form. */
+    private static double @Nullable [] parseCanonicalFields(String text) {
+        double[] fields = new double[3];
+        int field = 0;
+        int start = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
+        boolean isInFraction = false;
+        for (int index = start; index < text.length(); index++) {
+            char next = text.charAt(index);
+            if (next >= '0' && next <= '9' && (isInFraction || index - start < 2)) {
+                fields[field] = fields[field] * 10 + (next - '0');
+            } else if (next == ':' && field < 2 && index > start) {
+                field++;
+                start = index + 1;
+            } else if (next == '.' && field == 2 && index > start && !isInFraction) {
+                isInFraction = true;
+            } else {
+                return null;
+            }
+        }
+        if (field < 2 || start == text.length()) {
+            return null;
+        }
+        fields[2] = NumberParser.parseDouble(text.substring(start));
+        return fields;
+    }
+
+    private static double combineFields(String text, double[] fields, boolean isNegative, int maximum)
+            throws EvaluationException {
         double magnitude = fields[0] + fields[1] / 60 + fields[2] / 3600;
         // Catalogues that round 59.96 seconds print 60.0.
         if (magnitude > maximum || fields[1] > 60 || fields[2] > 60) {
             throw new EvaluationException("coordinate " + Values.quoteText(text) + " is out of range: its fields are "
                     + "at most " + maximum + ", 60 and 60");
         }
-        return matcher.group(1).isEmpty() || matcher.group(1).equals("+") ? magnitude : -magnitude;
+        return isNegative ? -magnitude : magnitude;
     }
 
     private static long computeUnitsPerSecond(long digitCount) throws EvaluationException {
