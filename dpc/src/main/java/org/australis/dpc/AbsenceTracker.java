@@ -67,7 +67,7 @@ final class AbsenceTracker {
         removeExpired(from);
         if (mergedInputs == null) {
             mergedInputs = MissingInputs.merge(
-                    absences.values().stream().map(absence -> absence.input).toList());
+                    absences.values().stream().map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to)).toList());
         }
         return mergedInputs;
     }

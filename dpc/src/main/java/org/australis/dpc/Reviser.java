@@ -66,13 +66,14 @@ final class Reviser {
     /**
      * Starts the most urgent revision that is due. Returns false if there is none.
      *
-     * @param stableInputFrontier changes before it are left to the stable lane unless that lane is blocked
+     * @param stableInputFrontier changes that affect no later output are left to the stable lane unless it is blocked
      */
     boolean startRevision(Lane stableLane, long stableInputFrontier, boolean isStableLaneBlocked) {
+        long settledEnd = Timestamps.subtract(stableInputFrontier, program.lookback());
         liveChanges
-                .intersect(Timestamps.BEGINNING, stableInputFrontier)
+                .intersect(Timestamps.BEGINNING, settledEnd)
                 .forEach(span -> backlogChanges.add(span.from(), span.to()));
-        liveChanges.remove(Timestamps.BEGINNING, stableInputFrontier);
+        liveChanges.remove(Timestamps.BEGINNING, settledEnd);
         backlogChanges.remove(
                 Timestamps.BEGINNING, Timestamps.subtract(stableLane.getOutputFrontier(), program.lookback()));
         Span lastLiveChange = liveChanges.findLast();

@@ -9,10 +9,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.cluster.ingest.IngestService;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
 import org.australis.protocol.Endpoint;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.ClusterSampler;
@@ -41,6 +45,7 @@ public final class Simulation {
     private static final long COMPLETION_TIMEOUT_NANOS = 60 * Timestamps.SECOND;
     private static final long SMALL_CHUNK_BYTES = 8 << 10;
     private static final int MAX_REPORTED_VIOLATIONS = 8;
+    private static final Pattern SMALLEST_BOUND = Pattern.compile("smallest max_delay .* is '(\\w+)'");
 
     private final SimulatedWorld world;
     private final Topology topology;
@@ -147,10 +152,19 @@ public final class Simulation {
                 .orElseThrow();
     }
 
-    /** Creates a query and its subscribers. */
+    /** Creates a query and its subscribers. A refused {@code max_delay} is raised to the smallest that the planner offers. */
     public void createQuery(QuerySpec query) {
-        cluster.executeSql(query.formatStatement());
-        addQuery(query);
+        try {
+            cluster.executeSql(query.formatStatement());
+            addQuery(query);
+        } catch (AustralisException refusal) {
+            Matcher matcher = SMALLEST_BOUND.matcher(String.valueOf(refusal.getMessage()));
+            if (!matcher.find()) {
+                throw refusal;
+            }
+            createQuery(new QuerySpec(
+                    query.name(), query.template(), Durations.parseDuration(matcher.group(1)), query.options()));
+        }
     }
 
     /** Notes that a query is about to be dropped, so that its output may end at any time from now on. */

@@ -83,6 +83,11 @@ final class SimulatedConnection implements Transport.Connection {
 
     /** Resumes a stalled connection if its path works. The longer the stall, the longer TCP has backed off. */
     boolean tryRetransmit(RandomGenerator random) {
+        if (!closed && transport.getScheduler().isStopped()) {
+            // The machine has lost power, and with it the unacknowledged frames.
+            packets.clear();
+            return true;
+        }
         if (!isPathWorking()) {
             return false;
         }

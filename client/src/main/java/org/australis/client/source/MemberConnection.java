@@ -47,6 +47,7 @@ final class MemberConnection {
 
     private @Nullable Session bulkSession;
     private Term primaryTerm = Term.NONE;
+    private boolean isolated;
     private int declaredStreamCount;
     private long nextHeartbeatNanos;
     private long lastHedgedId;
@@ -63,6 +64,11 @@ final class MemberConnection {
     /** Returns the term in which the member is the primary, or {@link Term#NONE}. */
     Term getPrimaryTerm() {
         return primaryTerm;
+    }
+
+    /** Returns whether the member has reported that it gets nothing from a primary. */
+    boolean isIsolated() {
+        return isolated;
     }
 
     /** Returns whether the member is neither silent nor late with a receipt. */
@@ -138,6 +144,7 @@ final class MemberConnection {
             MemberMessage message = MemberMessage.read(reader);
             if (live && message instanceof MemberMessage.Status status) {
                 primaryTerm = status.primaryTerm();
+                isolated = status.isolated();
             } else if (live && message instanceof MemberMessage.Receipt) {
                 sendTimes.pollFirst();
             }

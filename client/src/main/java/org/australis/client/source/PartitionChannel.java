@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the segments of one region. Each goes to the primary, live ones first. While there is no responsive primary,
- * live segments also go to a second member, which makes them readable everywhere.
+ * live segments also go to a second member, which makes them readable everywhere. They also go to each member that
+ * is cut off from the primary, since it may be the only one that some consumer reaches.
  */
 final class PartitionChannel implements MemberConnection.Listener {
     private static final long RESEND_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
@@ -209,11 +210,14 @@ final class PartitionChannel implements MemberConnection.Listener {
             }
         }
         MemberConnection hedgeTarget = hasResponsivePrimary() ? null : findHedgeTarget();
-        if (hedgeTarget != null) {
+        for (MemberConnection member : members.values()) {
+            if (!member.equals(hedgeTarget) && !(member.isIsolated() && member.isResponsive())) {
+                continue;
+            }
             // A receipt does not show that the primary has passed the segment on, so those with one are hedged too.
             for (PendingSegment segment : liveSegments.values()) {
                 if (segment.getByteCount() <= MAX_HEDGED_BYTES) {
-                    hedgeTarget.hedgeSegment(segment);
+                    member.hedgeSegment(segment);
                 }
             }
         }

@@ -12,6 +12,7 @@ import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 import org.australis.protocol.feed.OriginTimeline;
 import org.australis.protocol.feed.Segment;
 
@@ -138,8 +139,9 @@ final class EventSequencer {
         long end = feed.findStepEnd(pending.from(), pending.to(), STEP_ROW_COUNT);
         pendingSpans.remove(pending.from(), end);
         for (Segment segment : feed.read(pending.from(), end)) {
-            List<MissingInput> segmentMissing =
-                    segment.isStable() ? List.of(backlog.withSince(stableFrontier)) : segment.missing();
+            List<MissingInput> segmentMissing = segment.isStable()
+                    ? List.of(backlog.withSince(stableFrontier))
+                    : MissingInputs.mergeReturnedInput(segment.missing());
             Span newest = deliveredSpans.findLast();
             if (newest == null || segment.to() >= newest.to()) {
                 missing = segmentMissing;

@@ -37,7 +37,7 @@ public final class QuerySubscription {
     private final QueryListener listener;
     private final String spoolDirectory;
     private final Scheduler.Timer pollTimer;
-    private final StatusTracker statusTracker = new StatusTracker();
+    private final StatusTracker statusTracker;
     private AdminMethods.@Nullable QueryDescription query;
     private @Nullable Feed feed;
     private @Nullable EventSequencer sequencer;
@@ -56,6 +56,7 @@ public final class QuerySubscription {
         this.from = from;
         this.listener = listener;
         admin = new AdminClient(endpoint);
+        statusTracker = new StatusTracker(endpoint.environment().clock());
         spoolDirectory = SPOOL_ROOT + "/"
                 + Long.toHexString(endpoint.environment().random().nextLong());
         lastEventNanos = endpoint.monotonicNanos();
@@ -225,14 +226,12 @@ public final class QuerySubscription {
 
     private void updateStall() {
         if (query != null && receiver != null && feed != null) {
-            long timeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, query.maxDelayNanos() / 2);
-            List<MissingInput> cause = endpoint.monotonicNanos() - connectNanos < timeoutNanos
-                            && !statusTracker.isStalled()
-                    ? null
-                    : receiver.findStallCause(
-                            timeoutNanos, describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
+            List<MissingInput> cause = receiver.findStallCause(
+                    query.maxDelayNanos(), describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
             if (cause != null) {
-                statusTracker.recordStallCause(cause, endpoint.monotonicNanos());
+                long timeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, query.maxDelayNanos() / 2);
+                statusTracker.recordStallCause(
+                        cause, Math.max(connectNanos, receiver.getNewestOriginNanos()) + timeoutNanos);
             }
         }
     }

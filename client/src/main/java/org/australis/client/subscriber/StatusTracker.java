@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import org.australis.core.io.Clock;
 import java.util.List;
 import java.util.stream.Stream;
 import org.australis.protocol.feed.FeedState;
@@ -16,10 +17,16 @@ final class StatusTracker {
         RESUMING
     }
 
+    private final Clock clock;
     private Phase phase = Phase.FLOWING;
     private QueryEvent.Status status = new QueryEvent.Status(FeedState.STABLE, List.of());
     private List<MissingInput> stalledOn = List.of();
     private long resumptionNanos;
+    private long reportNanos;
+
+    StatusTracker(Clock clock) {
+        this.clock = clock;
+    }
 
     QueryEvent.Status getStatus() {
         return status;
@@ -29,16 +36,20 @@ final class StatusTracker {
         return phase == Phase.STALLED;
     }
 
-    /** Records why no input arrives, or an empty list if some does. Paused streams alone are no stall. */
-    void recordStallCause(List<MissingInput> cause, long nowNanos) {
+    /** Records why no input arrives, or an empty list if some does. Paused streams alone are no stall.
+     *
+     * @param timeoutEndNanos before this time, a stall that begins now does not show in the status
+     */
+    void recordStallCause(List<MissingInput> cause, long timeoutEndNanos) {
         if (MissingInputs.weighAbsentInput(cause) > 0) {
+            reportNanos = phase == Phase.FLOWING ? timeoutEndNanos : reportNanos;
             phase = Phase.STALLED;
             stalledOn = cause.stream()
                     .filter(entry -> entry.cause() != MissingInput.Cause.PAUSED)
                     .toList();
         } else if (phase == Phase.STALLED) {
             phase = Phase.RESUMING;
-            resumptionNanos = nowNanos;
+            resumptionNanos = clock.monotonicNanos();
         }
     }
 
@@ -52,7 +63,7 @@ final class StatusTracker {
     /** Derives the status from the delivered output, and returns whether its state or its absent input has changed. */
     boolean updateStatus(FeedState outputState, List<MissingInput> outputMissing) {
         QueryEvent.Status previous = status;
-        status = switch (phase) {
+        status = switch (clock.monotonicNanos() < reportNanos ? Phase.FLOWING : phase) {
             case FLOWING -> new QueryEvent.Status(outputState, outputMissing);
             case STALLED -> new QueryEvent.Status(FeedState.STALLED, stalledOn);
             case RESUMING ->

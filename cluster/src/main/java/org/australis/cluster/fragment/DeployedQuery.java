@@ -28,7 +28,6 @@ import org.australis.protocol.feed.MissingInput;
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 final class DeployedQuery {
     private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
-    private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
 
     private final Catalog catalog;
     private final Map<QueryPlan.StageInput, PipelineFactory> factories = new HashMap<>();
@@ -135,11 +134,6 @@ final class DeployedQuery {
     /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */
     boolean allowsFailover() {
         return entry.maxDelayNanos() >= MIN_FAILOVER_BOUND_NANOS;
-    }
-
-    /** Returns how long silence lasts before it is reported as a stall. */
-    long getStallTimeoutNanos() {
-        return Math.max(MIN_STALL_TIMEOUT_NANOS, entry.maxDelayNanos() / 2);
     }
 
     MissingInput describeFragment(MissingInput.Cause cause, int stage, int partition) {

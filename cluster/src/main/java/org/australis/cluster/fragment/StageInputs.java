@@ -185,7 +185,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         for (InputChannel channel : channels) {
             if (channel.getStableFrontier() != Timestamps.END && !versionChannels.contains(channel)) {
                 List<MissingInput> cause =
-                        channel.getReceiver().findStallCause(query.getStallTimeoutNanos(), channel.describeAbsence());
+                        channel.getReceiver().findStallCause(query.getEntry().maxDelayNanos(), channel.describeAbsence());
                 if (cause == null) {
                     isKnown = false;
                 } else if (cause.isEmpty()) {

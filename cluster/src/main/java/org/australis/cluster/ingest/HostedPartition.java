@@ -96,6 +96,7 @@ final class HostedPartition implements Member.Listener {
                 runMaintenance();
             }
             member.poll();
+            gateway.updateIsolation();
             Primary primary = member.getPrimary();
             if (primary != null) {
                 reconciler.poll(primary);

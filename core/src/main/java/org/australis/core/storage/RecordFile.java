@@ -1,5 +1,6 @@
 package org.australis.core.storage;
 
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -47,7 +48,13 @@ public final class RecordFile {
             header.writeRaw(magic, 0, magic.length);
             header.writeInt(encodeVersion(magic, format.version()));
             file.truncate(0);
-            file.append(header.array(), 0, header.size());
+            try {
+                file.append(header.array(), 0, header.size());
+            } catch (UncheckedIOException exception) {
+                file.close();
+                storage.delete(path);
+                throw exception;
+            }
             return new RecordFile(path, file);
         }
         WireReader header = new WireReader(readRange(file, 0, HEADER_BYTES));

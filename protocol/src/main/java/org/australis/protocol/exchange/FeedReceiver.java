@@ -154,11 +154,16 @@ public final class FeedReceiver {
     }
 
     /**
-     * Returns an empty list if input can arrive, or if some has arrived that a source sent within the timeout. Otherwise
+     * Returns an empty list if input can arrive, or if some has arrived that a source has just sent. Otherwise
      * returns what a replica is stalled on or, if all are silent, {@code producer}. Returns null while first connecting.
      */
-    public @Nullable List<MissingInput> findStallCause(long timeoutNanos, MissingInput producer) {
-        return stallDetector.findCause(endpoint.monotonicNanos(), timeoutNanos, upstreams, producer);
+    public @Nullable List<MissingInput> findStallCause(long maxDelayNanos, MissingInput producer) {
+        return stallDetector.findCause(endpoint.monotonicNanos(), maxDelayNanos, upstreams, producer);
+    }
+
+    /** Returns when the newest input was sent, or {@link OriginTimeline#NO_ORIGIN}. */
+    public long getNewestOriginNanos() {
+        return stallDetector.getNewestOriginNanos();
     }
 
     /** Returns the reason if every replica has failed and their stable output has been received; otherwise null. */

@@ -14,7 +14,7 @@ final class StallDetector {
     /** A stall that ends without new input, such as by a source's last heartbeat on a slow path, may be about to resume. */
     private static final long RECOVERY_NANOS = 2 * Timestamps.SECOND;
 
-    /** Two heartbeat intervals. It applies while the bound, which is twice the timeout, is running out. */
+    /** Two heartbeat intervals. It applies while the bound is running out. */
     private static final long URGENT_SILENCE_NANOS = 200 * Timestamps.MILLISECOND;
 
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
@@ -22,25 +22,31 @@ final class StallDetector {
     private long lastStallNanos;
 
     void recordOrigin(long originNanos) {
-        newestOriginNanos = Math.max(newestOriginNanos, originNanos);
+        if (originNanos > newestOriginNanos) {
+            newestOriginNanos = originNanos;
+            cause = List.of();
+        }
+    }
+
+    long getNewestOriginNanos() {
+        return newestOriginNanos;
     }
 
     /** Returns null if no input has arrived yet, and a replica is still being connected to. */
     @Nullable
-    List<MissingInput> findCause(long now, long timeoutNanos, List<Upstream> upstreams, MissingInput producer) {
+    List<MissingInput> findCause(long now, long maxDelayNanos, List<Upstream> upstreams, MissingInput producer) {
         if (newestOriginNanos == OriginTimeline.NO_ORIGIN
                 && cause.isEmpty()
                 && upstreams.stream().anyMatch(Upstream::isConnecting)) {
             return null;
         }
-        if (newestOriginNanos > now - timeoutNanos) {
+        if (newestOriginNanos > now - FeedReceiver.HEDGE_SILENCE_NANOS) {
             cause = List.of();
             return cause;
         }
         boolean isUrgent =
-                newestOriginNanos <= now - timeoutNanos * 8 / 5 && newestOriginNanos >= now - 3 * timeoutNanos;
-        List<MissingInput> currentCause = findCurrentCause(
-                upstreams, producer, isUrgent ? URGENT_SILENCE_NANOS : FeedReceiver.HEDGE_SILENCE_NANOS);
+                newestOriginNanos <= now - maxDelayNanos / 5 * 4 && newestOriginNanos >= now - 2 * maxDelayNanos;
+        List<MissingInput> currentCause = findCurrentCause(upstreams, producer, isUrgent);
         if (!currentCause.isEmpty()) {
             cause = currentCause;
             lastStallNanos = now;
@@ -50,9 +56,14 @@ final class StallDetector {
         return cause;
     }
 
-    private List<MissingInput> findCurrentCause(List<Upstream> upstreams, MissingInput producer, long silenceNanos) {
+    private List<MissingInput> findCurrentCause(List<Upstream> upstreams, MissingInput producer, boolean isUrgent) {
+        long silenceNanos = isUrgent ? URGENT_SILENCE_NANOS : FeedReceiver.HEDGE_SILENCE_NANOS;
         List<MissingInput> currentCause = List.of(producer);
         for (Upstream upstream : upstreams) {
+            // The reports of a replica on a slow link are as outdated as its segments.
+            if (isUrgent && upstream.hasDeliveredSegment() && upstream.getNewestOriginNanos() < newestOriginNanos) {
+                continue;
+            }
             if (upstream.isProducing(silenceNanos)) {
                 return upstream.getStalledOn();
             }

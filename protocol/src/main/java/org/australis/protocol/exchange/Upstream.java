@@ -85,6 +85,10 @@ final class Upstream implements SessionHandler {
         return other.newestOriginNanos > newestOriginNanos + lagNanos;
     }
 
+    long getNewestOriginNanos() {
+        return newestOriginNanos;
+    }
+
     List<MissingInput> getStalledOn() {
         return stalledOn;
     }

@@ -44,7 +44,7 @@ public final class Feed {
     /** Returns what the newest segment lacks. */
     public List<MissingInput> getMissingAtLiveFrontier() {
         Segment last = overlay.findLast();
-        return last == null ? List.of() : last.missing();
+        return last == null ? List.of() : MissingInputs.mergeReturnedInput(last.missing());
     }
 
     /** Returns the start of the first stable segment beyond the stable frontier, or {@code Timestamps.END}. */

@@ -9,8 +9,10 @@ import java.util.List;
  * @param sites the affected sites, or stream names for streams without a site
  * @param fragment the name of the missing fragment, or empty
  * @param since the event time from which the input is missing
+ * @param returned whether the input is absent only before the segment's span, within the lookback
  */
-public record MissingInput(Cause cause, String table, String region, List<String> sites, String fragment, long since) {
+public record MissingInput(
+        Cause cause, String table, String region, List<String> sites, String fragment, long since, boolean returned) {
     /** The ordinals are part of the wire format. */
     public enum Cause {
         /** The input has not arrived, so rows may be absent or wrong. */
@@ -21,6 +23,10 @@ public record MissingInput(Cause cause, String table, String region, List<String
         BACKLOG,
         /** The streams are paused or closed, so none of their input is expected. Only a producer's stall report has this cause. */
         PAUSED
+    }
+
+    public MissingInput(Cause cause, String table, String region, List<String> sites, String fragment, long since) {
+        this(cause, table, region, sites, fragment, since, false);
     }
 
     /** Describes a fragment. Its name counts stages and partitions from 1, as EXPLAIN does. */
@@ -35,10 +41,14 @@ public record MissingInput(Cause cause, String table, String region, List<String
     }
 
     public MissingInput withSince(long time) {
-        return new MissingInput(cause, table, region, sites, fragment, time);
+        return new MissingInput(cause, table, region, sites, fragment, time, returned);
+    }
+
+    public MissingInput withReturned(boolean hasReturned) {
+        return new MissingInput(cause, table, region, sites, fragment, since, hasReturned);
     }
 
     public MissingInput withCause(Cause newCause) {
-        return new MissingInput(newCause, table, region, sites, fragment, since);
+        return new MissingInput(newCause, table, region, sites, fragment, since, returned);
     }
 }

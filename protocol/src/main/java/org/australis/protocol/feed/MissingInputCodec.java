@@ -51,6 +51,7 @@ final class MissingInputCodec {
             target.writeList(entry.sites(), WireWriter::writeString);
             target.writeString(entry.fragment());
             target.writeLong(entry.since());
+            target.writeBoolean(entry.returned());
         });
         return list.toByteArray();
     }
@@ -78,6 +79,7 @@ final class MissingInputCodec {
                 reader.readString(),
                 List.copyOf(reader.readList(WireReader::readString)),
                 reader.readString(),
-                reader.readLong());
+                reader.readLong(),
+                reader.readBoolean());
     }
 }

@@ -1,5 +1,6 @@
 package org.australis.protocol.feed;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -12,6 +13,9 @@ public final class MissingInputs {
     /** A missing fragment hides an unknown number of sites, so it outweighs any likely number of them. */
     private static final int FRAGMENT_WEIGHT = 1 << 16;
 
+    /** Input that is absent from the span itself outweighs input that has returned by this factor. */
+    private static final int CURRENT_ABSENCE_FACTOR = 4;
+
     private static final Comparator<MissingInput> BY_SUBJECT = Comparator.comparing(MissingInput::cause)
             .thenComparing(MissingInput::table)
             .thenComparing(MissingInput::region)
@@ -22,16 +26,36 @@ public final class MissingInputs {
 
     private MissingInputs() {}
 
-    /** Returns a sorted list with one entry per cause and region or fragment. */
+    /** Returns a sorted list with one entry per cause and region or fragment, and another for the input that has returned. */
     public static List<MissingInput> merge(Collection<MissingInput> entries) {
         if (entries.size() < 2) {
             return List.copyOf(entries);
         }
-        TreeMap<MissingInput, MissingInput> merged = new TreeMap<>(BY_SUBJECT);
+        TreeMap<MissingInput, MissingInput> merged = new TreeMap<>(BY_SUBJECT.thenComparing(MissingInput::returned));
         for (MissingInput entry : entries) {
             merged.merge(entry, entry, MissingInputs::combine);
         }
-        return List.copyOf(merged.values());
+        List<MissingInput> result = new ArrayList<>();
+        for (MissingInput entry : merged.values()) {
+            MissingInput current = entry.returned() ? merged.get(entry.withReturned(false)) : null;
+            if (current == null) {
+                result.add(entry);
+            } else if (!current.sites().containsAll(entry.sites())) {
+                List<String> sites = entry.sites().stream()
+                        .filter(site -> !current.sites().contains(site))
+                        .toList();
+                result.add(new MissingInput(
+                        entry.cause(), entry.table(), entry.region(), sites, entry.fragment(), entry.since(), true));
+            }
+        }
+        return List.copyOf(result);
+    }
+
+    /** Returns the list that users see, which has one entry per cause and region or fragment. */
+    public static List<MissingInput> mergeReturnedInput(List<MissingInput> entries) {
+        return entries.stream().anyMatch(MissingInput::returned)
+                ? merge(entries.stream().map(entry -> entry.withReturned(false)).toList())
+                : entries;
     }
 
     /** Measures how much input is absent. Of two versions of a span, the one with the lower weight is better. */
@@ -39,7 +63,10 @@ public final class MissingInputs {
         int weight = 0;
         for (MissingInput entry : entries) {
             if (entry.cause() == MissingInput.Cause.ABSENT) {
-                weight += entry.fragment().isEmpty() ? Math.max(1, entry.sites().size()) : FRAGMENT_WEIGHT;
+                weight += (entry.returned() ? 1 : CURRENT_ABSENCE_FACTOR)
+                        * (entry.fragment().isEmpty()
+                                ? Math.max(1, entry.sites().size())
+                                : FRAGMENT_WEIGHT);
             }
         }
         return weight;
@@ -63,11 +90,11 @@ public final class MissingInputs {
     }
 
     private static boolean isCovered(MissingInput entry, List<MissingInput> others) {
-        for (MissingInput other : others) {
-            if (other.region().equals(entry.region())
-                    && BY_SUBJECT.compare(entry, other) == 0
-                    && other.sites().containsAll(entry.sites())) {
-                return true;
+        int coveredCount = 0;
+for (MissingInput other : others) {
+if (other.region().equals(entry.region()) && BY_SUBJECT.compare(entry, other) == 0 && (entry.returned() || !other.returned())) {
+coveredCount += (int) entry.sites().stream().filter(other.sites()::contains).count();
+if (coveredCount >= entry.sites().size()) {return true;}
             }
         }
         return false;

@@ -116,6 +116,10 @@ final class Connector {
         }
     }
 
+    boolean hasPendingAttempts() {
+        return !directAttempts.isEmpty();
+    }
+
     void delayAttempts(long delayNanos) {
         nextAttemptTime = messenger.getClock().monotonicNanos() + delayNanos;
     }

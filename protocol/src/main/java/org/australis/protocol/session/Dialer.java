@@ -25,6 +25,10 @@ final class Dialer {
     private static final long REFUSAL_BACKOFF_NANOS = Timestamps.SECOND;
 
     private static final long REOPEN_DELAY_NANOS = 100 * Timestamps.MILLISECOND;
+
+    /** After an outage TCP resumes each direction separately, so a link that seems to work again is still replaced. */
+    private static final long DISTRUST_NANOS = 600 * Timestamps.MILLISECOND;
+
     private static final long UNUSED_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
 
     private final SessionMessenger messenger;
@@ -39,6 +43,7 @@ final class Dialer {
     private @Nullable Link standbyLink;
     private boolean standbyAnswered;
     private long lastUseTime;
+    private long distrustEndTime = Long.MIN_VALUE;
 
     Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass, @Nullable String relayRegion) {
         this.messenger = messenger;
@@ -106,6 +111,9 @@ final class Dialer {
             return link != null;
         }
         boolean isBroken = isBroken();
+        if (isBroken && link != null) {
+            distrustEndTime = now + DISTRUST_NANOS;
+        }
         if (link != null && standbyLink != null) {
             checkStandby(link, standbyLink, isBroken);
         } else if (isBroken || (link != null && link.isRelayed())) {
@@ -113,6 +121,8 @@ final class Dialer {
             if (isBroken && sessions.stream().anyMatch(Dialer::canUseRelay)) {
                 connector.connectThroughRelay(now);
             }
+        } else if (now < distrustEndTime && connector.hasPendingAttempts()) {
+            connector.connectDirectly(now, false);
         } else {
             connector.abandonAttempts();
         }
@@ -151,7 +161,10 @@ final class Dialer {
             standbyLink.close("a newer connection replaces it");
             standbyLink = newLink;
         }
-        if (followsOutage && link != null && isBroken()) {
+        if (followsOutage
+                && standbyLink != null
+                && link != null
+                && messenger.getClock().monotonicNanos() < distrustEndTime) {
             link.close("its path was down");
             openPendingSessions(Long.MAX_VALUE);
         }

@@ -19,7 +19,12 @@ public sealed interface MemberMessage {
 
     static MemberMessage read(WireReader reader) {
         return switch (reader.readEnum(Type.values())) {
-            case STATUS -> new Status(reader.readVarLong(), reader.readList(WireReader::readString), Term.read(reader));
+            case STATUS ->
+                new Status(
+                        reader.readVarLong(),
+                        reader.readList(WireReader::readString),
+                        Term.read(reader),
+                        reader.readBoolean());
             case RECEIPT ->
                 new Receipt(
                         reader.readVarLong(),
@@ -36,14 +41,16 @@ public sealed interface MemberMessage {
      * The replica set as the sender knows it.
      *
      * @param primaryTerm the term in which the sender is the primary, or {@link Term#NONE}
+     * @param isolated whether the sender gets nothing from a primary, and so needs its own copy of live segments
      */
-    record Status(long epoch, List<String> members, Term primaryTerm) implements MemberMessage {
+    record Status(long epoch, List<String> members, Term primaryTerm, boolean isolated) implements MemberMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.STATUS);
             writer.writeVarLong(epoch);
             writer.writeList(members, WireWriter::writeString);
             primaryTerm.write(writer);
+            writer.writeBoolean(isolated);
         }
     }
 

@@ -60,6 +60,8 @@ final class Stall implements Invariant {
         long lastUnreachableTime = startTime;
         long lastActivationTime = Timestamps.BEGINNING;
         Map<String, Long> missingSinceTimes = new TreeMap<>();
+        // No node can name a site that was created on the other side of a split.
+        Set<String> unknownSources = new HashSet<>();
         // A fault begins up to one tick after the last sample without it.
         long boundNanos = subscriber.getQuery().maxDelayNanos() + InputData.TICK_NANOS;
         for (Map.Entry<Integer, ClusterSample> entry : history.samples().entrySet()) {
@@ -85,6 +87,10 @@ final class Stall implements Invariant {
             }
             lastUnreachableTime = reachability.isAnyReachable(entry.getKey()) ? lastUnreachableTime : now;
             missingSinceTimes.keySet().retainAll(supply.missing());
+            unknownSources.retainAll(supply.missing());
+            IntStream.range(0, history.sources().size())
+                    .filter(site -> entry.getKey() < history.sources().get(site).getFirstTick())
+                    .forEach(site -> unknownSources.add(Topology.getSourceName(site)));
             supply.missing().forEach(name -> missingSinceTimes.putIfAbsent(name, now - InputData.TICK_NANOS));
             // What a source sent before it was cut off may still arrive from the nodes that hold it.
             int dueTick = InputData.getTick(now - boundNanos);
@@ -108,7 +114,9 @@ final class Stall implements Invariant {
                         && !arrivingSources.contains(missing.getKey())
                         && status.state() != FeedState.STALLED
                         && (status.state() == FeedState.STABLE
-                                || (requiresName && !isNamed(missing.getKey(), status)))) {
+                                || (requiresName
+                                        && !unknownSources.contains(missing.getKey())
+                                        && !isNamed(missing.getKey(), status)))) {
                     return describe(
                             "only part of the input, without " + missing.getKey() + ",",
                             missing.getValue(),

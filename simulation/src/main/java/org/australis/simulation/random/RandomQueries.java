@@ -48,11 +48,8 @@ final class RandomQueries {
     private QuerySpec drawQuery(boolean allowsTightBound, String explicitStart) {
         QueryTemplate template = pickElement(random, List.of(QueryTemplate.values()));
         String placement = pickElement(random, List.of("fused", "fused", "staged", "scattered"));
-        // On the longest links, the planner refuses a 1 s bound for the stages of UNION_OF_WINDOWS.
-        boolean tightBound = allowsTightBound
-                && template != QueryTemplate.UNION_OF_WINDOWS
-                && placement.equals("fused")
-                && random.nextInt(3) == 0;
+
+        boolean tightBound = allowsTightBound && placement.equals("fused") && random.nextInt(3) == 0;
         String start = pickElement(random, List.of("latest", "latest", "earliest", explicitStart));
         List<String> options = List.of(
                 "placement = '" + placement + "'",

@@ -35,6 +35,8 @@ public final class SourceGateway {
     /** The largest index in any receipt, per source. It is shared by a source's two sessions. */
     private final Map<String, Long> receiptIndexes = new HashMap<>();
 
+    private boolean isolated;
+
     /** A session that gets announcements. */
     private static final class Watcher {
         private final Set<String> unresolvedStreams = new LinkedHashSet<>();
@@ -45,6 +47,14 @@ public final class SourceGateway {
     public SourceGateway(Member member, Sequencer sequencer) {
         this.member = member;
         this.sequencer = sequencer;
+    }
+
+    /** Tells the sources if this member has lost or regained contact with the primary. */
+    public void updateIsolation() {
+        if (isolated != member.isIsolated()) {
+            isolated = !isolated;
+            announceStatus();
+        }
     }
 
     /** Tells each source about the replica set and this member's role. */
@@ -166,6 +176,7 @@ public final class SourceGateway {
         return new MemberMessage.Status(
                 member.getEntry().epoch(),
                 member.getEntry().members(),
-                primary == null ? Term.NONE : primary.getTerm());
+                primary == null ? Term.NONE : primary.getTerm(),
+                isolated);
     }
 }

@@ -26,6 +26,7 @@ public final class Member {
     /** With the probe that follows, a backup takes over after 1.5 s without any answer. */
     private static final long MAX_PRIMARY_SILENCE_NANOS = 900 * Timestamps.MILLISECOND;
 
+    private static final long ISOLATION_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
     private static final long NEW_EPOCH_DELAY_NANOS = 300 * Timestamps.MILLISECOND;
 
     /** Receives changes. */
@@ -94,6 +95,13 @@ public final class Member {
     /** Returns whether this copy has every retained entry. */
     public boolean isHistoryComplete() {
         return historyCopier.isComplete();
+    }
+
+    /** Returns whether this member is not the primary and has not just heard from one. */
+    public boolean isIsolated() {
+        return primary == null
+                && (backup == null
+                        || peers.getSilenceNanos(backup.getSession().getPeerName()) > ISOLATION_SILENCE_NANOS);
     }
 
     public DiskSpace getDiskSpace() {
