@@ -40,6 +40,7 @@ final class MemberConnection {
     private final String name;
     private final String table;
     private final String region;
+    private final boolean inHomeRegion;
     private final Listener listener;
     private final Session liveSession;
     /** When each live segment without a receipt was sent. */
@@ -58,12 +59,17 @@ final class MemberConnection {
         this.table = table;
         this.region = region;
         this.listener = listener;
+        inHomeRegion = endpoint.config().listNodeNames(region).contains(name);
         liveSession = endpoint.messenger().connect(name, Service.SOURCE, TrafficClass.LIVE, new Handler(true));
     }
 
     /** Returns the term in which the member is the primary, or {@link Term#NONE}. */
     Term getPrimaryTerm() {
         return primaryTerm;
+    }
+
+    boolean isInHomeRegion() {
+        return inHomeRegion;
     }
 
     /** Returns whether the member has reported that it gets nothing from a primary. */

@@ -209,7 +209,9 @@ final class PartitionChannel implements MemberConnection.Listener {
                 sendToPrimary(unsentSegments.headMap(firstLiveId, false), target::trySendBacklog);
             }
         }
-        MemberConnection hedgeTarget = hasResponsivePrimary() ? null : findHedgeTarget();
+        // The failure of a remote primary would take a WAN round trip longer to detect.
+        MemberConnection hedgeTarget =
+                hasResponsivePrimary() && target != null && target.isInHomeRegion() ? null : findHedgeTarget();
         for (MemberConnection member : members.values()) {
             if (!member.equals(hedgeTarget) && !(member.isIsolated() && member.isResponsive())) {
                 continue;

@@ -1,8 +1,8 @@
 package org.australis.client.subscriber;
 
-import org.australis.core.io.Clock;
 import java.util.List;
 import java.util.stream.Stream;
+import org.australis.core.io.Clock;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
