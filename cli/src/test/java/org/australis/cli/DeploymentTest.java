@@ -42,6 +42,7 @@ class DeploymentTest {
                         "cluster.yaml",
                         "ca.crt",
                         "admin.token.sha256",
+                        "bridge.secret",
                         "certificates/a.crt",
                         "certificates/a.key",
                         "australis-a.service");

@@ -24,9 +24,10 @@ class PartialSplitTest {
     }
 
     @Test
-    void subscriberMergesTheViewsOfReplicasThatNoNodeJoins() {
+    void subscriberMergesOrBridgesTheViewsOfReplicasThatNoNodeJoins() {
         QuerySpec query = QuerySpec.of(QueryTemplate.UNION, "regions = 'r2,r4'");
-        Simulation simulation = startWithRemoteMembersOnEachSide(List.of(query));
+        QuerySpec aggregate = QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r2,r4'", "parallelism = 2");
+        Simulation simulation = startWithRemoteMembersOnEachSide(List.of(query, aggregate));
         List.of("r1-n1", "r1-n2")
                 .forEach(name -> simulation.getWorld().getProcess(name).powerOff());
         simulation.getNetwork().split(List.of("r2", "r3"), List.of("r4", "r5"));

@@ -28,6 +28,9 @@ public final class QuerySubscription {
     private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
     private static final long KEEPALIVE_NANOS = 900 * Timestamps.MILLISECOND;
     private static final long DESCRIBE_PERIOD_NANOS = 3 * Timestamps.SECOND;
+    /** The nodes of earlier stages can change while the last stage stays responsive. */
+    private static final long BRIDGE_REFRESH_NANOS = 12 * Timestamps.SECOND;
+
     private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
@@ -38,6 +41,7 @@ public final class QuerySubscription {
     private final String spoolDirectory;
     private final Scheduler.Timer pollTimer;
     private final StatusTracker statusTracker;
+    private final BridgeOffers bridgeOffers;
     private AdminMethods.@Nullable QueryDescription query;
     private @Nullable Feed feed;
     private @Nullable EventSequencer sequencer;
@@ -56,6 +60,7 @@ public final class QuerySubscription {
         this.from = from;
         this.listener = listener;
         admin = new AdminClient(endpoint);
+        bridgeOffers = new BridgeOffers(endpoint.messenger());
         statusTracker = new StatusTracker(endpoint.environment().clock());
         spoolDirectory = SPOOL_ROOT + "/"
                 + Long.toHexString(endpoint.environment().random().nextLong());
@@ -87,6 +92,7 @@ public final class QuerySubscription {
         }
         closed = true;
         pollTimer.cancel();
+        bridgeOffers.close();
         disconnect();
         // A listener may close the subscription while segments of the feed are being delivered.
         endpoint.scheduler().execute(this::deleteFeed);
@@ -113,6 +119,7 @@ public final class QuerySubscription {
             return;
         }
         query = description;
+        bridgeOffers.updateOffers(description);
         if (previous == null) {
             openFeed(description, Math.max(from, description.start()));
             listener.onStart(description);
@@ -191,7 +198,11 @@ public final class QuerySubscription {
             statusTracker.recordStallCause(
                     List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)), now);
         }
-        if (!closed && now >= nextDescribeNanos && (receiver == null || !receiver.areAllReplicasResponsive())) {
+        if (!closed
+                && now >= nextDescribeNanos
+                && (receiver == null
+                        || !receiver.areAllReplicasResponsive()
+                        || now - nextDescribeNanos > BRIDGE_REFRESH_NANOS)) {
             describeQuery();
         }
         deliverEvents();

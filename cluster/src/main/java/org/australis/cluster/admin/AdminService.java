@@ -141,7 +141,8 @@ public final class AdminService {
                     query.maxDelayNanos(),
                     Monotonicity.isMonotonic(query.plan()),
                     query.stages().size() - 1,
-                    query.listOutputNodes());
+                    query.listOutputNodes(),
+                    query.listCombiningNodes());
         });
     }
 }

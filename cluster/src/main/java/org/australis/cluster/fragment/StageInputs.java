@@ -184,8 +184,8 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         List<MissingInput> causes = new ArrayList<>(emptyScans);
         for (InputChannel channel : channels) {
             if (channel.getStableFrontier() != Timestamps.END && !versionChannels.contains(channel)) {
-                List<MissingInput> cause =
-                        channel.getReceiver().findStallCause(query.getEntry().maxDelayNanos(), channel.describeAbsence());
+                List<MissingInput> cause = channel.getReceiver()
+                        .findStallCause(query.getEntry().maxDelayNanos(), channel.describeAbsence());
                 if (cause == null) {
                     isKnown = false;
                 } else if (cause.isEmpty()) {

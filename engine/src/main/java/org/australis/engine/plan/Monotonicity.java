@@ -7,21 +7,32 @@ public final class Monotonicity {
     private Monotonicity() {}
 
     public static boolean isMonotonic(QueryPlan plan) {
-        return Stream.concat(plan.scans().stream(), plan.stages().stream()).allMatch(step -> isMonotonic(step.root()));
+        return isMonotonic(plan, true);
     }
 
-    private static boolean isMonotonic(PlanNode node) {
+    /** Returns whether each result row depends on one input row. */
+    public static boolean isRowWise(QueryPlan plan) {
+        return isMonotonic(plan, false);
+    }
+
+    private static boolean isMonotonic(QueryPlan plan, boolean allowsJoins) {
+        return Stream.concat(plan.scans().stream(), plan.stages().stream())
+                .allMatch(step -> isMonotonic(step.root(), allowsJoins));
+    }
+
+    private static boolean isMonotonic(PlanNode node, boolean allowsJoins) {
         return switch (node) {
             case PlanNode.Input _ -> true;
-            case PlanNode.Calc calc -> isMonotonic(calc.input());
-            case PlanNode.WindowAssign window -> isMonotonic(window.input());
-            case PlanNode.ReferenceJoin join -> isMonotonic(join.input());
-            case PlanNode.Union union -> union.inputs().stream().allMatch(Monotonicity::isMonotonic);
+            case PlanNode.Calc calc -> isMonotonic(calc.input(), allowsJoins);
+            case PlanNode.WindowAssign window -> isMonotonic(window.input(), allowsJoins);
+            case PlanNode.ReferenceJoin join -> isMonotonic(join.input(), allowsJoins);
+            case PlanNode.Union union -> union.inputs().stream().allMatch(input -> isMonotonic(input, allowsJoins));
             case PlanNode.IntervalJoin join ->
-                (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
+                allowsJoins
+                        && (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
                         && join.limit() == null
-                        && isMonotonic(join.left())
-                        && isMonotonic(join.right());
+                        && isMonotonic(join.left(), true)
+                        && isMonotonic(join.right(), true);
             default -> false;
         };
     }

@@ -93,6 +93,7 @@ public final class AdminMethods {
      * @param monotonic whether more input only adds rows to the result
      * @param outputStage the index of the last stage
      * @param outputNodes the replicas of the last stage
+     * @param bridgedNodes the nodes that combine the input of several regions, which a subscriber offers to connect to others
      */
     public record QueryDescription(
             long id,
@@ -103,5 +104,6 @@ public final class AdminMethods {
             long maxDelayNanos,
             boolean monotonic,
             int outputStage,
-            List<String> outputNodes) {}
+            List<String> outputNodes,
+            List<String> bridgedNodes) {}
 }

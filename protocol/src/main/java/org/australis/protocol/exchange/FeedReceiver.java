@@ -297,7 +297,7 @@ public final class FeedReceiver {
             anySilent |= !upstream.isConnecting() && !upstream.isResponsive(HEDGE_SILENCE_NANOS);
         }
         if (mode == Mode.ALL_REPLICAS) {
-            relayedRoutes.openAllRoutes();
+            relayedRoutes.openAllRoutes(anySilent);
         } else if (anySilent && !anyProducing) {
             relayedRoutes.openUsableRoutes();
         } else {

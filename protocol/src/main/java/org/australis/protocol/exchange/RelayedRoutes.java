@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.session.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Subscriptions to a producer through third regions. The session layer needs seconds to replace a failed link with a
+ * Subscriptions to a producer through third regions and through subscribers. The session layer needs seconds to replace a failed link with a
  * relayed one. Until then, these give replicas on different sides of a partial split the same input.
  */
 final class RelayedRoutes {
@@ -38,6 +39,10 @@ final class RelayedRoutes {
             this.relayNames = relayNames;
             this.targetName = targetName;
         }
+
+        boolean isResponsive() {
+            return upstream != null && upstream.isResponsive(FeedReceiver.HEDGE_SILENCE_NANOS);
+        }
     }
 
     RelayedRoutes(FeedReceiver receiver, Endpoint endpoint) {
@@ -57,20 +62,33 @@ final class RelayedRoutes {
             routes.clear();
             targetNames = names;
             for (String region : listRelayRegions(getRegion(names.getFirst()))) {
-                routes.add(new Route(
-                        region, endpoint.config().listNodeNames(region), names.get(routes.size() % names.size())));
+                addRoute(region);
+            }
+            for (int index = 0;
+                    index < names.size() && !getRegion(names.getFirst()).equals(endpoint.region());
+                    index++) {
+                addRoute(Messenger.CLIENT_BRIDGES);
             }
         }
     }
 
-    void openAllRoutes() {
-        routes.forEach(route -> setOpen(route, true));
+    /** Opens the routes through nodes. Those through clients are added while a node route or the direct path fails. */
+    void openAllRoutes(boolean isDirectPathSilent) {
+        boolean needsBridges = isDirectPathSilent;
+        for (Route route : routes) {
+            setOpen(route, needsBridges || !route.region.equals(Messenger.CLIENT_BRIDGES));
+            needsBridges |= route.upstream != null && !route.upstream.isConnecting() && !route.isResponsive();
+        }
     }
 
     /** Tries every route at first. Later it tries only those whose region answers, so that a full split costs nothing. */
     void openUsableRoutes() {
         long now = endpoint.monotonicNanos();
         for (Route route : routes) {
+            if (route.isResponsive()) {
+                // If it fails, the search begins again.
+                lastUnneededNanos = now;
+            }
             if (route.relayNames.stream().noneMatch(endpoint.messenger()::isResponsive)) {
                 route.lastSilenceNanos = now;
             }
@@ -86,6 +104,11 @@ final class RelayedRoutes {
         for (Route route : routes) {
             setOpen(route, false);
         }
+    }
+
+    private void addRoute(String region) {
+        routes.add(new Route(
+                region, endpoint.config().listNodeNames(region), targetNames.get(routes.size() % targetNames.size())));
     }
 
     private void setOpen(Route route, boolean isOpen) {

@@ -91,10 +91,15 @@ public final class MissingInputs {
 
     private static boolean isCovered(MissingInput entry, List<MissingInput> others) {
         int coveredCount = 0;
-for (MissingInput other : others) {
-if (other.region().equals(entry.region()) && BY_SUBJECT.compare(entry, other) == 0 && (entry.returned() || !other.returned())) {
-coveredCount += (int) entry.sites().stream().filter(other.sites()::contains).count();
-if (coveredCount >= entry.sites().size()) {return true;}
+        for (MissingInput other : others) {
+            if (other.region().equals(entry.region())
+                    && BY_SUBJECT.compare(entry, other) == 0
+                    && (entry.returned() || !other.returned())) {
+                coveredCount += (int)
+                        entry.sites().stream().filter(other.sites()::contains).count();
+                if (coveredCount >= entry.sites().size()) {
+                    return true;
+                }
             }
         }
         return false;

@@ -57,6 +57,7 @@ final class Connector {
     private final List<Attempt> directAttempts = new ArrayList<>();
     private @Nullable Attempt tunnelAttempt;
     private @Nullable String lastRelayName;
+    private int bridgeAttemptCount;
     private long nextAttemptTime;
     private long attemptTimeoutNanos = ATTEMPT_TIMEOUT_NANOS;
     private long unansweredSinceTime = Long.MAX_VALUE;
@@ -94,6 +95,10 @@ final class Connector {
             nextAttemptTime = now + (isRare ? RARE_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
             unansweredSinceTime = Math.min(unansweredSinceTime, now);
             directAttempts.add(new Attempt(now, null));
+            if (Messenger.CLIENT_BRIDGES.equals(relayRegion)) {
+                // Nothing shows which clients reach the target, so two are tried at once.
+                directAttempts.add(new Attempt(now, null));
+            }
         }
     }
 
@@ -114,6 +119,10 @@ final class Connector {
         } else if (now - attempt.startTime > TUNNEL_TIMEOUT_NANOS && attempt.connectTime == Long.MAX_VALUE) {
             abandonTunnelAttempt();
         }
+    }
+
+    boolean hasFixedRoute() {
+        return relayRegion != null;
     }
 
     boolean hasPendingAttempts() {
@@ -163,10 +172,17 @@ final class Connector {
         Attempt(long startTime, @Nullable String relayName) {
             this.startTime = startTime;
             this.relayName = relayName;
+            connection = openConnection();
+        }
+
+        private Transport.Connection openConnection() {
+            if (Messenger.CLIENT_BRIDGES.equals(relayRegion)) {
+                return messenger.getBridges().openConnection(nodeName, bridgeAttemptCount++, this);
+            }
             String firstHop = relayRegion == null
                     ? relayName
                     : messenger.getRelaySelector().selectRelay(relayRegion);
-            connection = firstHop == null
+            return firstHop == null
                     ? messenger.openConnection(nodeName, this)
                     : new Tunnel(messenger, firstHop, nodeName, trafficClass, this);
         }
@@ -229,7 +245,9 @@ final class Connector {
         }
 
         void establish(boolean followsOutage) {
-            messenger.getRelaySelector().recordSuccess(nodeName, relayName);
+            if (relayRegion == null) {
+                messenger.getRelaySelector().recordSuccess(nodeName, relayName);
+            }
             link = listener.createLink(connection, followsOutage);
         }
     }

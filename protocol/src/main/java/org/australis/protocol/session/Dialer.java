@@ -116,7 +116,7 @@ final class Dialer {
         }
         if (link != null && standbyLink != null) {
             checkStandby(link, standbyLink, isBroken);
-        } else if (isBroken || (link != null && link.isRelayed())) {
+        } else if (isBroken || (link != null && link.isRelayed() && !connector.hasFixedRoute())) {
             connector.connectDirectly(now, !isBroken);
             if (isBroken && sessions.stream().anyMatch(Dialer::canUseRelay)) {
                 connector.connectThroughRelay(now);
@@ -189,6 +189,6 @@ final class Dialer {
 
     /** Tunnels do not nest, so a path has one relay at most and cannot loop. */
     private static boolean canUseRelay(MultiplexedSession session) {
-        return session.getService() != Service.RELAY;
+        return session.getService() != Service.RELAY && session.getService() != Service.BRIDGED_CONNECTION;
     }
 }

@@ -4,6 +4,9 @@ import java.util.function.Function;
 
 /** Opens and accepts sessions. */
 public interface Messenger {
+    /** The {@code relayRegion} that stands for the clients which have made a {@link BridgeOffer} to this node. */
+    String CLIENT_BRIDGES = "";
+
     /**
      * Returns a session that opens as soon as the node is reachable, and reopens after each failure until it is closed.
      * The node may be the local one.

@@ -81,6 +81,7 @@ final class RelaySelector {
     /** Returns a node of {@code region} that is known to be reachable, or else a random one. */
     String selectRelay(String region) {
         List<String> nodeNames = new ArrayList<>(nodesByRegion.getOrDefault(region, List.of()));
+
         Collections.shuffle(nodeNames, random);
         return nodeNames.stream().filter(directlyResponsive).findFirst().orElse(nodeNames.getFirst());
     }

@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.australis.core.config.ClusterConfig;
@@ -49,6 +50,7 @@ public final class SessionMessenger implements Messenger {
     private @Nullable WireWriter spareBuffer;
     private Scheduler.@Nullable Timer tickTimer;
     private int ticksPerRun;
+    private @Nullable Bridges bridges;
     private Handshake.PeerKind peerKind = Handshake.PeerKind.CLIENT;
 
     /** See {@code Endpoints.create} for the parameters. */
@@ -68,6 +70,19 @@ public final class SessionMessenger implements Messenger {
         this.config = config;
         relaySelector = new RelaySelector(
                 name, region, config, nodeName -> hasRecentFrame(nodeName, false), environment.random());
+    }
+
+    /** Lets this node connect through clients. All nodes share {@code secret}, and no client has it. */
+    public void enableBridges(String secret) {
+        Bridges enabled =
+                new Bridges(new SealedConnection.Identity(name, secret, environment.random()), this::acceptConnection);
+        listen(Service.BRIDGE_OFFER, enabled::acceptOffer);
+        listen(Service.BRIDGED_CONNECTION, enabled::acceptConnection);
+        bridges = enabled;
+    }
+
+    Bridges getBridges() {
+        return Objects.requireNonNull(bridges, "enableBridges has not been called");
     }
 
     /** Starts accepting connections from other processes, and relaying theirs. */

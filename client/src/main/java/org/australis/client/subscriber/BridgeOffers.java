@@ -1,0 +1,41 @@
+package org.australis.client.subscriber;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.session.BridgeOffer;
+import org.australis.protocol.session.Messenger;
+import org.australis.protocol.session.TrafficClass;
+
+/** A subscriber may be the only process that reaches both sides of a split. Its offers let a replica get both sides' input. */
+final class BridgeOffers {
+    private final Messenger messenger;
+    private final Map<String, BridgeOffer> offersByNode = new TreeMap<>();
+
+    BridgeOffers(Messenger messenger) {
+        this.messenger = messenger;
+    }
+
+    void updateOffers(AdminMethods.QueryDescription query) {
+        closeOffersExcept(query.bridgedNodes());
+        for (String node : query.bridgedNodes()) {
+            // A LIVE connection costs more heartbeats, so it is used only where one exists anyway.
+            TrafficClass trafficClass = query.outputNodes().contains(node) ? TrafficClass.LIVE : TrafficClass.CONTROL;
+            offersByNode.computeIfAbsent(node, _ -> new BridgeOffer(messenger, node, trafficClass));
+        }
+    }
+
+    void close() {
+        closeOffersExcept(List.of());
+    }
+
+    private void closeOffersExcept(List<String> nodeNames) {
+        offersByNode.forEach((node, offer) -> {
+            if (!nodeNames.contains(node)) {
+                offer.close();
+            }
+        });
+        offersByNode.keySet().retainAll(nodeNames);
+    }
+}
