@@ -123,7 +123,10 @@ public final class SourceGateway {
         MemberMessage.Receipt receipt = new MemberMessage.Receipt(message.id(), null, null);
         try {
             if (member.isMember()) {
-                member.recordDemand();
+                // A hedged copy is no demand: its source may have a primary. If it has none, its heartbeats say so.
+                if (member.getPrimary() != null) {
+                    member.recordDemand();
+                }
                 receipt = admitSegment(session, message);
             }
         } catch (UncheckedIOException exception) {
