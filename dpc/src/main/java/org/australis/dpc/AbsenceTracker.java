@@ -66,8 +66,9 @@ final class AbsenceTracker {
         lastAbsences.forEach(absence -> absence.until = to);
         removeExpired(from);
         if (mergedInputs == null) {
-            mergedInputs = MissingInputs.merge(
-                    absences.values().stream().map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to)).toList());
+            mergedInputs = MissingInputs.merge(absences.values().stream()
+                    .map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to))
+                    .toList());
         }
         return mergedInputs;
     }

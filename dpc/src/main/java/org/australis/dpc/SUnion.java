@@ -20,6 +20,9 @@ public final class SUnion {
     /** A frontier that is not on the grid is passed on once it has stood still for this long. */
     private static final long GRID_FLUSH_NANOS = 300 * Timestamps.MILLISECOND;
 
+    /** A deadline is usually more than a third of the bound. */
+    private static final int RECENT_DEADLINE_COUNT = 3;
+
     /** A fragment that reads through this union. */
     interface Listener {
         void onFrontierChange();
@@ -69,6 +72,12 @@ public final class SUnion {
     public void recordChange(Span span, boolean isLive) {
         if (span.from() < tentativeFrontier) {
             listeners.forEach(listener -> listener.onInputChange(span, isLive));
+            // Input that came as backlog may still be due. It has no origin, so its age is estimated in event time.
+            long recentStart =
+                    Timestamps.subtract(tentativeFrontier, RECENT_DEADLINE_COUNT * timeline.getDeadlineNanos());
+            if (!isLive && span.to() > recentStart) {
+                recordChange(new Span(Math.max(span.from(), recentStart), span.to()), true);
+            }
         }
     }
 

@@ -48,7 +48,7 @@ final class MemberConnection {
 
     private @Nullable Session bulkSession;
     private Term primaryTerm = Term.NONE;
-    private boolean isolated;
+    private Term followedTerm = Term.NONE;
     private int declaredStreamCount;
     private long nextHeartbeatNanos;
     private long lastHedgedId;
@@ -72,9 +72,9 @@ final class MemberConnection {
         return inHomeRegion;
     }
 
-    /** Returns whether the member has reported that it gets nothing from a primary. */
-    boolean isIsolated() {
-        return isolated;
+    /** Returns the term of the primary from which the member gets segments, or {@link Term#NONE}. */
+    Term getFollowedTerm() {
+        return followedTerm;
     }
 
     /** Returns whether the member is neither silent nor late with a receipt. */
@@ -150,7 +150,7 @@ final class MemberConnection {
             MemberMessage message = MemberMessage.read(reader);
             if (live && message instanceof MemberMessage.Status status) {
                 primaryTerm = status.primaryTerm();
-                isolated = status.isolated();
+                followedTerm = status.followedTerm();
             } else if (live && message instanceof MemberMessage.Receipt) {
                 sendTimes.pollFirst();
             }

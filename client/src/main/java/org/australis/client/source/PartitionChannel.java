@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the segments of one region. Each goes to the primary, live ones first. While there is no responsive primary,
- * live segments also go to a second member, which makes them readable everywhere. They also go to each member that
+ * live segments also go to all other members. They always go to a member that
  * is cut off from the primary, since it may be the only one that some consumer reaches.
  */
 final class PartitionChannel implements MemberConnection.Listener {
@@ -210,10 +210,11 @@ final class PartitionChannel implements MemberConnection.Listener {
             }
         }
         // The failure of a remote primary would take a WAN round trip longer to detect.
-        MemberConnection hedgeTarget =
-                hasResponsivePrimary() && target != null && target.isInHomeRegion() ? null : findHedgeTarget();
+        boolean trustsPrimary = hasResponsivePrimary() && target != null && target.isInHomeRegion();
         for (MemberConnection member : members.values()) {
-            if (!member.equals(hedgeTarget) && !(member.isIsolated() && member.isResponsive())) {
+            if (member.equals(target)
+                    || (trustsPrimary && member.getFollowedTerm().equals(primaryTerm))
+                    || !member.isResponsive()) {
                 continue;
             }
             // A receipt does not show that the primary has passed the segment on, so those with one are hedged too.

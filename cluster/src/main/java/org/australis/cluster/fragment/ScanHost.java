@@ -36,7 +36,7 @@ final class ScanHost {
     /** A scan that emits only at window ends runs this rarely, which saves messages and cache misses. */
     private static final long MAX_BOUNDARY_GRID = 250 * Timestamps.MILLISECOND;
 
-    private record ScanKey(long queryId, int scan, String region, long membershipVersion) {}
+    private record ScanKey(long queryId, int scan, String region, long membershipVersion, boolean outdated) {}
 
     private final Endpoint endpoint;
     private final LocalPartitions partitions;
@@ -57,13 +57,14 @@ final class ScanHost {
     RunningScan findOrStart(DeployedQuery query, FeedId.Scan feed, long consumerFrontier) {
         PartitionId partition = new PartitionId(query.getScan(feed.scan()).table(), feed.region());
         PartitionView view = partitions.findPartition(partition);
-        // The local catalog must be as new as the consumer's, since it says whether the scan's set of streams is final.
-        if (view == null
-                || view.getStreams().size() < feed.streamCount()
-                || query.getTable(feed.scan()).membershipVersion() < feed.membershipVersion()) {
+        if (view == null) {
             return null;
         }
-        ScanKey key = new ScanKey(feed.queryId(), feed.scan(), feed.region(), feed.membershipVersion());
+        // Stable output needs a catalog as new as the consumer's, since it says whether the scan's set of streams is
+        // final.
+        boolean isOutdated = view.getStreams().size() < feed.streamCount()
+                || query.getTable(feed.scan()).membershipVersion() < feed.membershipVersion();
+        ScanKey key = new ScanKey(feed.queryId(), feed.scan(), feed.region(), feed.membershipVersion(), isOutdated);
         RunningScan scan = scans.get(key);
         if (scan == null || scan.isClosed()) {
             scan = new RunningScan(
@@ -71,7 +72,7 @@ final class ScanHost {
                     recomputations,
                     query,
                     feed.scan(),
-                    findOrCreateInput(createInputKey(query, feed, partition, view), view),
+                    findOrCreateInput(createInputKey(query, feed, partition, view, isOutdated), view),
                     consumerFrontier);
             scans.put(key, scan);
             scan.start();
@@ -117,19 +118,21 @@ final class ScanHost {
         return scans.values().stream().mapToLong(RunningScan::takeBusyNanos).sum();
     }
 
+    /** Applies a change of the catalog, after which an outdated scan may be current. */
     void retainQueries(LongPredicate isRunning) {
-        closeScans(key -> !isRunning.test(key.queryId()));
+        closeScans(key -> key.outdated() || !isRunning.test(key.queryId()));
     }
 
     private boolean isPreferred(ScanKey key, RunningScan scan) {
         DeployedQuery query = scan.getQuery();
         return !scan.isClosed()
+                && !key.outdated()
                 && query.getTable(key.scan()).membershipVersion() == key.membershipVersion()
                 && query.prefersScanMember(endpoint.config(), key.scan(), key.region(), endpoint.name());
     }
 
     private static ScanInput.Key createInputKey(
-            DeployedQuery query, FeedId.Scan feed, PartitionId partition, PartitionView view) {
+            DeployedQuery query, FeedId.Scan feed, PartitionId partition, PartitionView view, boolean isOutdated) {
         QueryEntry.ScanAssignment assignment = query.getEntry().scans().get(feed.scan());
         boolean isFinal = assignment.lastMembershipVersion() < feed.membershipVersion();
         BitSet streamIndexes = new BitSet();
@@ -145,6 +148,7 @@ final class ScanHost {
         long deadlineNanos = assignment.deadlineNanos() - assignment.deadlineNanos() % DEADLINE_RESOLUTION_NANOS;
         return new ScanInput.Key(
                 partition,
+                isOutdated,
                 streamIndexes,
                 rowsEnd,
                 isFinal ? Long.MAX_VALUE : feed.membershipVersion(),

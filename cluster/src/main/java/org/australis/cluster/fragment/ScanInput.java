@@ -27,6 +27,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     /**
      * What distinguishes scan inputs.
      *
+     * @param outdated whether the consumer may know streams that this member does not. All output is then tentative.
      * @param streamIndexes the streams whose frontiers count
      * @param rowsEnd the start of the first matching stream that is excluded for being too new. The streams that count
      *     have no stable row from then on.
@@ -34,6 +35,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
      */
     record Key(
             PartitionId partition,
+            boolean outdated,
             BitSet streamIndexes,
             long rowsEnd,
             long membershipVersion,
@@ -109,6 +111,11 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     /** Returns true if a long stall has just ended. */
     boolean updateStall(long now) {
+        if (key.outdated()) {
+            // This makes the consumer prefer any other member.
+            stalledOn = describeUnknownStreams();
+            return false;
+        }
         boolean wasLongStall = !stalledOn.isEmpty() && now - lastInputNanos > LONG_STALL_NANOS;
         Predicate<PartitionView.StreamView> isOpen = stream -> stream.getCommittedFrontier() != Timestamps.END;
         Predicate<PartitionView.StreamView> isActive = isOpen.and(stream -> !stream.isPaused());
@@ -144,7 +151,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public long getStableLimit() {
-        return view.getFenceTime(key.membershipVersion());
+        return key.outdated() ? Timestamps.BEGINNING : view.getFenceTime(key.membershipVersion());
     }
 
     @Override
@@ -232,9 +239,16 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
                 MissingInput.Cause.ABSENT,
                 stream -> stream.getCommittedFrontier() < span.to()
                         && !stream.isReceived(Math.max(span.from(), stream.getCommittedFrontier()), span.to()));
+        if (key.outdated() && absent.isEmpty()) {
+            return describeUnknownStreams();
+        }
         return absent.isEmpty()
                 ? describeStreams(MissingInput.Cause.UNCOMMITTED, stream -> stream.getCommittedFrontier() < span.to())
                 : absent;
+    }
+
+    private List<MissingInput> describeUnknownStreams() {
+        return List.of(describeBacklog().withCause(MissingInput.Cause.ABSENT));
     }
 
     private List<MissingInput> describeStreams(

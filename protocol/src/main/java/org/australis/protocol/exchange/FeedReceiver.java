@@ -373,7 +373,11 @@ public final class FeedReceiver {
 
     private boolean isHealthy(Upstream upstream, long silenceTimeoutNanos) {
         for (int index = 0; index < upstreams.size(); index++) {
-            if (upstream.isBehind(upstreams.get(index), silenceTimeoutNanos)) {
+            Upstream other = upstreams.get(index);
+            if (upstream.hasJustLostInput()
+                    || upstream.isBehind(other, silenceTimeoutNanos)
+                    || (other.getAbsentWeight() < upstream.getAbsentWeight()
+                            && other.isProducing(silenceTimeoutNanos))) {
                 return false;
             }
         }

@@ -17,6 +17,9 @@ final class StallDetector {
     /** Two heartbeat intervals. It applies while the bound is running out. */
     private static final long URGENT_SILENCE_NANOS = 200 * Timestamps.MILLISECOND;
 
+    private static final long MAX_REPORT_AGE_NANOS = 450 * Timestamps.MILLISECOND;
+
+    private long connectEndNanos = Long.MAX_VALUE;
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
     private List<MissingInput> cause = List.of();
     private long lastStallNanos;
@@ -35,7 +38,9 @@ final class StallDetector {
     /** Returns null if no input has arrived yet, and a replica is still being connected to. */
     @Nullable
     List<MissingInput> findCause(long now, long maxDelayNanos, List<Upstream> upstreams, MissingInput producer) {
+        connectEndNanos = Math.min(connectEndNanos, now + maxDelayNanos / 4);
         if (newestOriginNanos == OriginTimeline.NO_ORIGIN
+                && now < connectEndNanos
                 && cause.isEmpty()
                 && upstreams.stream().anyMatch(Upstream::isConnecting)) {
             return null;
@@ -61,7 +66,7 @@ final class StallDetector {
         List<MissingInput> currentCause = List.of(producer);
         for (Upstream upstream : upstreams) {
             // The reports of a replica on a slow link are as outdated as its segments.
-            if (isUrgent && upstream.hasDeliveredSegment() && upstream.getNewestOriginNanos() < newestOriginNanos) {
+            if (isUrgent && upstream.getReportAgeNanos() > MAX_REPORT_AGE_NANOS) {
                 continue;
             }
             if (upstream.isProducing(silenceNanos)) {

@@ -25,6 +25,7 @@ final class Upstream implements SessionHandler {
     private static final long CONNECT_GRACE_NANOS = 700 * Timestamps.MILLISECOND;
 
     private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
+    private static final long COMPARISON_NANOS = Timestamps.SECOND;
     private static final long FETCH_RETRY_NANOS = Timestamps.SECOND;
 
     private final FeedReceiver receiver;
@@ -42,6 +43,7 @@ final class Upstream implements SessionHandler {
     private long nextFetchNanos;
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
     private int absentWeight;
+    private long comparisonEndNanos = Long.MIN_VALUE;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
 
@@ -85,8 +87,14 @@ final class Upstream implements SessionHandler {
         return other.newestOriginNanos > newestOriginNanos + lagNanos;
     }
 
-    long getNewestOriginNanos() {
-        return newestOriginNanos;
+    /** Returns whether the replica has just begun to lack input, which another replica may have. */
+    boolean hasJustLostInput() {
+        return endpoint.monotonicNanos() < comparisonEndNanos;
+    }
+
+    /** Returns how long ago the replica sent the last frame that has arrived. */
+    long getReportAgeNanos() {
+        return session.getFrameAgeNanos();
     }
 
     List<MissingInput> getStalledOn() {
@@ -163,7 +171,10 @@ final class Upstream implements SessionHandler {
                 hasDeliveredSegment = true;
                 if (segment.to() > liveFrontier) {
                     liveFrontier = segment.to();
-                    absentWeight = MissingInputs.weighAbsentInput(segment.missing());
+                    int weight = MissingInputs.weighAbsentInput(segment.missing());
+                    comparisonEndNanos =
+                            weight > absentWeight ? endpoint.monotonicNanos() + COMPARISON_NANOS : comparisonEndNanos;
+                    absentWeight = weight;
                 }
                 if (segment.isStable()) {
                     stableFrontier = Math.max(stableFrontier, segment.to());

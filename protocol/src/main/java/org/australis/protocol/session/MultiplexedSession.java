@@ -77,6 +77,13 @@ final class MultiplexedSession implements Session {
     }
 
     @Override
+    public long getFrameAgeNanos() {
+        return link == null
+                ? Long.MAX_VALUE
+                : messenger.getClock().monotonicNanos() - toLocalNanos(peerClock.getLastPeerTime());
+    }
+
+    @Override
     public long getRoundTripNanos() {
         return peerClock.getRoundTripNanos();
     }

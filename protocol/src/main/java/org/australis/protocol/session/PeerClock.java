@@ -51,6 +51,10 @@ final class PeerClock {
         return hasSample ? lastPeerTime + (now - lastReceiveTime) : NO_ECHO;
     }
 
+    long getLastPeerTime() {
+        return lastPeerTime;
+    }
+
     long getRoundTripNanos() {
         return Math.min(currentMinRoundTrip, previousMinRoundTrip);
     }

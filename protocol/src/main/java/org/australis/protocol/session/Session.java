@@ -34,6 +34,9 @@ public interface Session {
     /** Returns the time since the last frame from the peer, or {@code Long.MAX_VALUE} if the session is not open. */
     long getSilenceNanos();
 
+    /** Returns {@link #getSilenceNanos} plus the transit time of the last frame. */
+    long getFrameAgeNanos();
+
     /** Returns the smallest recent round trip of the connection, or 0 if none has been measured. */
     long getRoundTripNanos();
 

@@ -24,7 +24,7 @@ public sealed interface MemberMessage {
                         reader.readVarLong(),
                         reader.readList(WireReader::readString),
                         Term.read(reader),
-                        reader.readBoolean());
+                        Term.read(reader));
             case RECEIPT ->
                 new Receipt(
                         reader.readVarLong(),
@@ -41,16 +41,16 @@ public sealed interface MemberMessage {
      * The replica set as the sender knows it.
      *
      * @param primaryTerm the term in which the sender is the primary, or {@link Term#NONE}
-     * @param isolated whether the sender gets nothing from a primary, and so needs its own copy of live segments
+     * @param followedTerm the term of the primary that the sender has just heard from, or {@link Term#NONE}
      */
-    record Status(long epoch, List<String> members, Term primaryTerm, boolean isolated) implements MemberMessage {
+    record Status(long epoch, List<String> members, Term primaryTerm, Term followedTerm) implements MemberMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.STATUS);
             writer.writeVarLong(epoch);
             writer.writeList(members, WireWriter::writeString);
             primaryTerm.write(writer);
-            writer.writeBoolean(isolated);
+            followedTerm.write(writer);
         }
     }
 

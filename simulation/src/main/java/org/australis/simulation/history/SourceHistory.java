@@ -84,13 +84,18 @@ public final class SourceHistory {
                 .allMatch(index -> segments.get(index).rows().isEmpty());
     }
 
-    /** Disconnects a drained source. After {@link #resumeSending}, its first segment covers all unacknowledged time. */
+    /** Disconnects a drained source. After {@link #resumeSending}, its first segment covers the time since its last rows. */
     public void stopSending() {
         suspended = true;
         draining = false;
         boundary = outstandingIndexes.stream()
                 .mapToLong(index -> segments.get(index).from())
                 .reduce(boundary, Math::min);
+        // Acknowledgements can overtake each other. Pausing fills the holes before the last rows.
+        boundary = segments.stream()
+                .filter(segment -> !segment.rows().isEmpty())
+                .mapToLong(Segment::to)
+                .reduce(boundary, Math::max);
         outstandingIndexes.clear();
         senders.values().forEach(SourceSender::close);
         senders.clear();

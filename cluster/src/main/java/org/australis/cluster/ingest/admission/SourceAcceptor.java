@@ -47,7 +47,7 @@ public final class SourceAcceptor implements SessionHandler {
         if (gateway == null || !gateway.equals(directory.findGateway(id))) {
             PartitionEntry entry = directory.findEntry(id);
             if (entry != null) {
-                session.send(new MemberMessage.Status(entry.epoch(), entry.members(), Term.NONE, false)::write);
+                session.send(new MemberMessage.Status(entry.epoch(), entry.members(), Term.NONE, Term.NONE)::write);
             }
             session.close();
             return;

@@ -35,7 +35,7 @@ public final class SourceGateway {
     /** The largest index in any receipt, per source. It is shared by a source's two sessions. */
     private final Map<String, Long> receiptIndexes = new HashMap<>();
 
-    private boolean isolated;
+    private Term followedTerm = Term.NONE;
 
     /** A session that gets announcements. */
     private static final class Watcher {
@@ -51,8 +51,8 @@ public final class SourceGateway {
 
     /** Tells the sources if this member has lost or regained contact with the primary. */
     public void updateIsolation() {
-        if (isolated != member.isIsolated()) {
-            isolated = !isolated;
+        if (!followedTerm.equals(member.getFollowedTerm())) {
+            followedTerm = member.getFollowedTerm();
             announceStatus();
         }
     }
@@ -180,6 +180,6 @@ public final class SourceGateway {
                 member.getEntry().epoch(),
                 member.getEntry().members(),
                 primary == null ? Term.NONE : primary.getTerm(),
-                isolated);
+                followedTerm);
     }
 }

@@ -97,11 +97,11 @@ public final class Member {
         return historyCopier.isComplete();
     }
 
-    /** Returns whether this member is not the primary and has not just heard from one. */
-    public boolean isIsolated() {
-        return primary == null
-                && (backup == null
-                        || peers.getSilenceNanos(backup.getSession().getPeerName()) > ISOLATION_SILENCE_NANOS);
+    /** Returns the term of the primary that this backup has just heard from, or {@link Term#NONE}. */
+    public Term getFollowedTerm() {
+        return backup == null || peers.getSilenceNanos(backup.getSession().getPeerName()) > ISOLATION_SILENCE_NANOS
+                ? Term.NONE
+                : backup.getRound().term();
     }
 
     public DiskSpace getDiskSpace() {
