@@ -37,7 +37,18 @@ public final class RecordFile {
      * @throws AustralisException CORRUPT if the magic differs or the header is damaged, or INVALID if the version does
      */
     public static RecordFile open(Storage storage, String path, FileFormat format) {
-        return open(storage.open(path), path, format);
+        Storage.File file = storage.open(path);
+        boolean isNew = file.size() < HEADER_BYTES;
+        try {
+            return open(file, path, format);
+        } catch (UncheckedIOException exception) {
+            file.close();
+            if (isNew) {
+                // On a full disk, a file without a header would fail every recovery.
+                storage.delete(path);
+            }
+            throw exception;
+        }
     }
 
     /** Like {@link #open(Storage, String, FileFormat)}, on an open {@code file}. {@code path} names it in errors. */
@@ -48,13 +59,7 @@ public final class RecordFile {
             header.writeRaw(magic, 0, magic.length);
             header.writeInt(encodeVersion(magic, format.version()));
             file.truncate(0);
-            try {
-                file.append(header.array(), 0, header.size());
-            } catch (UncheckedIOException exception) {
-                file.close();
-                storage.delete(path);
-                throw exception;
-            }
+            file.append(header.array(), 0, header.size());
             return new RecordFile(path, file);
         }
         WireReader header = new WireReader(readRange(file, 0, HEADER_BYTES));

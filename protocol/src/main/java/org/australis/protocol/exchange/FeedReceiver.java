@@ -377,6 +377,7 @@ public final class FeedReceiver {
             if (upstream.hasJustLostInput()
                     || upstream.isBehind(other, silenceTimeoutNanos)
                     || (other.getAbsentWeight() < upstream.getAbsentWeight()
+                            && other.hasDeliveredSegment()
                             && other.isProducing(silenceTimeoutNanos))) {
                 return false;
             }
