@@ -16,7 +16,7 @@ import org.australis.engine.state.RowSelection;
 /** Pushes batches through one instance of an {@link OperatorGraph}, and enforces its memory quota. */
 final class OperatorPipeline implements Pipeline {
     /** Covers the state format of every operator. */
-    private static final int CHECKPOINT_VERSION = 2;
+    private static final int CHECKPOINT_VERSION = 3;
 
     private static final int COLUMN_OVERHEAD_BYTES = 48;
 

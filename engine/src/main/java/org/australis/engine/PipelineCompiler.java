@@ -12,6 +12,7 @@ import org.australis.core.batch.Batch;
 import org.australis.engine.aggregate.GroupAggregateOperator;
 import org.australis.engine.aggregate.OrderedOverOperator;
 import org.australis.engine.aggregate.OverOperator;
+import org.australis.engine.aggregate.SessionAggregateOperator;
 import org.australis.engine.aggregate.WindowAggregateOperator;
 import org.australis.engine.join.IntervalJoinOperator;
 import org.australis.engine.join.LookupJoinOperator;
@@ -72,14 +73,16 @@ public final class PipelineCompiler {
         }
         List<OperatorGraph.Edge> consumers = consumersByNode.get(node);
         if (consumers == null) {
-            List<List<OperatorGraph.Edge>> inputs =
-                    node.inputs().stream().map(this::compileNode).toList();
+            SessionAggregateOperator.Fusion fusion = SessionAggregateOperator.fuseNodes(node, options.queryStart());
+            List<List<OperatorGraph.Edge>> inputs = (fusion == null ? node.inputs() : List.of(fusion.input()))
+                    .stream().map(this::compileNode).toList();
             for (int port = 0; port < inputs.size(); port++) {
                 inputs.get(port).add(new OperatorGraph.Edge(vertices.size(), port));
             }
             consumers = new ArrayList<>();
             consumersByNode.put(node, consumers);
-            vertices.add(new OperatorGraph.Vertex(compileOperator(node), consumers));
+            vertices.add(
+                    new OperatorGraph.Vertex(fusion == null ? compileOperator(node) : fusion.factory(), consumers));
         }
         return consumers;
     }
