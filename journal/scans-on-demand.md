@@ -36,9 +36,7 @@ The 11 s did not hold with a longer warm-up, and live input then came late; see 
 
 Wrong guess: that ordering background work by event time would be enough to make 200 jobs share their reads.
 
-## Still open
+## Later changes
 
-- Both chains' fetches recompute the same rows, and the remote member does not help.
-- A replica that was isolated redoes its whole backlog, although its peer already has the result. It waits 15 to 30 s so
-  that it does not slow the others down. Copying the peer's state and missing output would be cheaper.
-- The spool grows by about 90 MB/s during a split, so ten minutes need more than 50 GB.
+[one-redo-per-fragment.md](one-redo-per-fragment.md) removes the second chain's recomputation, [spool-quota.md](spool-quota.md)
+bounds the spool, and [backlog-priority.md](backlog-priority.md) replaces the pacing.
