@@ -1,8 +1,9 @@
 package org.australis.dpc;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import org.junit.jupiter.api.Test;
 
 class HealingWaitTest {
     @Test

@@ -1,9 +1,10 @@
 package org.australis.protocol.exchange;
 
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class LagProbeTest {
     @Test
