@@ -85,6 +85,30 @@ class ClientCommandsTest {
     }
 
     @Test
+    void execGetsEachAlertOnceOnStandardInputAcrossRuns() throws IOException {
+        Path log = path.resolve("triggers.jsonl");
+        String command = "cat >> '" + log + "'";
+
+        runCommand("subscribe", "q", "--exec", command, "--until", "2027-01-01T00:00:02Z")
+                .assertSuccess();
+        CommandResult resumed = runCommand("subscribe", "q", "--exec", command, "--format", "csv")
+                .assertSuccess();
+        CommandResult repeated = runCommand("subscribe", "q", "--exec", command).assertSuccess();
+
+        JsonNode alerts = Json.MAPPER.readTree(Files.readAllLines(log).toString());
+        assertThat(alerts.findValuesAsText("name")).containsExactlyInAnyOrder("a,\"b\"", "", "=1+1");
+        assertThat(resumed.output().lines().map(line -> line.substring(0, line.indexOf(','))))
+                .containsExactly("_event", "new", "confirmed", "new", "confirmed");
+        assertThat(repeated.output()).isEmpty();
+    }
+
+    @Test
+    void aFailedCommandIsReportedAndNotRetried() {
+        runCommand("subscribe", "q", "--exec", "exit 7").assertFailure("exited with 7", "failed for 3 of the alerts");
+        runCommand("subscribe", "q", "--exec", "exit 7").assertSuccess();
+    }
+
+    @Test
     void csvMarksTentativeRowsAndUndos() throws IOException {
         Schema schema = Schema.of(new Field("n", DataType.INT));
         BatchBuilder rows = new BatchBuilder(schema, 1);
@@ -129,6 +153,7 @@ class ClientCommandsTest {
             sql                       | 2 | Missing required argument
             status absent             | 1 | absent
             status --region r09       | 1 | no region 'r09'
+            subscribe q --max-age 5s  | 2 | --max-age requires --exec
             subscribe absent          | 1 | absent
             subscribe q --from monday | 2 | 'monday' is not a valid TIMESTAMP
             """)

@@ -18,11 +18,23 @@ public final class RowBuffer {
     private static final int INITIAL_CAPACITY = 16;
 
     private final TableDefinition table;
+    private final DataType[] inputTypes;
     private BatchBuilder builder;
 
     public RowBuffer(TableDefinition table) {
         this.table = table;
         builder = new BatchBuilder(table.schema(), INITIAL_CAPACITY);
+        inputTypes = new DataType[table.schema().size()];
+        for (int index = 0; index < inputTypes.length; index++) {
+            DataType type = table.schema().getType(index);
+            boolean hasDefault = index == table.streamColumn() || index == table.siteColumn();
+            inputTypes[index] = type.withNullable(hasDefault || (type.nullable() && index != table.timeColumn()));
+        }
+    }
+
+    /** Returns a column's type, nullable if the input may omit the value. */
+    public DataType getInputType(int index) {
+        return inputTypes[index];
     }
 
     /** Returns the index of a column, ignoring case, or throws INVALID. */
@@ -61,7 +73,7 @@ public final class RowBuffer {
         long time = 0;
         for (int index = 0; index < columnCount; index++) {
             try {
-                converted[index] = convertValue(index, values[index]);
+                converted[index] = Values.convertObject(inputTypes[index], values[index]);
                 if (index == table.timeColumn() && converted[index] instanceof Instant instant) {
                     time = requireNotBefore(instant, boundary);
                 }
@@ -74,14 +86,6 @@ public final class RowBuffer {
             Values.appendConverted(builder.getColumn(index), converted[index]);
         }
         builder.endRow(time);
-    }
-
-    private @Nullable Object convertValue(int index, @Nullable Object value) {
-        if (value == null && (index == table.streamColumn() || index == table.siteColumn())) {
-            return null;
-        }
-        DataType type = table.schema().getType(index);
-        return Values.convertObject(index == table.timeColumn() ? type.withNullable(false) : type, value);
     }
 
     private static long requireNotBefore(Instant instant, long boundary) {

@@ -25,27 +25,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HttpAuthorizationTest extends AuthorizationFixture {
     private static final String CONSOLE_FILE = "(|[a-z-]+\\.js|[a-z-]+\\.css)";
-    private static final Map<String, String> ROLES_BY_ROUTE = Map.of(
-            "GET /" + CONSOLE_FILE,
-            "public",
-            "GET /healthz",
-            "public",
-            "GET /readyz",
-            "public",
-            "POST /v1/sql",
-            "admin",
-            "POST /v1/tables/([^/]+)/segments",
-            "admin ingest",
-            "POST /v1/tables/([^/]+)/rows",
-            "admin",
-            "GET /v1/queries/([^/]+)/events",
-            "admin read",
-            "GET /v1/queries/([^/]+)/status",
-            "admin read ingest",
-            "GET /v1/status",
-            "admin read ingest",
-            "GET /metrics",
-            "admin read");
+    private static final Map<String, String> ROLES_BY_ROUTE = Map.ofEntries(
+            Map.entry("GET /" + CONSOLE_FILE, "public"),
+            Map.entry("GET /healthz", "public"),
+            Map.entry("GET /readyz", "public"),
+            Map.entry("POST /v1/sql", "admin"),
+            Map.entry("POST /v1/tables/([^/]+)/segments", "admin ingest"),
+            Map.entry("POST /v1/tables/([^/]+)/rows", "admin"),
+            Map.entry("GET /v1/queries/([^/]+)/events", "admin read"),
+            Map.entry("GET /v1/queries/([^/]+)/status", "admin read ingest"),
+            Map.entry("GET /v1/status", "admin read ingest"),
+            Map.entry("GET /metrics", "admin read"),
+            Map.entry("GET /v1/tables/([^/]+)", "admin ingest"),
+            Map.entry("GET /v1/queries/([^/]+)", "admin read"));
 
     private HttpClient http;
 

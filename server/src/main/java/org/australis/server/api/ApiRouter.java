@@ -60,6 +60,20 @@ public final class ApiRouter implements HttpHandler {
                     exchange.respondWithJson(Map.of("status", "ready"));
                 }),
                 new Route("POST", "/v1/sql", Permission.ADMIN, Set.of(), (exchange, _) -> executeSql(exchange)),
+                new Route(
+                        "GET",
+                        "/v1/tables/([^/]+)",
+                        Permission.INGEST,
+                        Set.of(),
+                        (exchange, table) ->
+                                exchange.respondWithJson(Descriptions.describeTable(node.getTableDefinition(table)))),
+                new Route(
+                        "GET",
+                        "/v1/queries/([^/]+)",
+                        Permission.READ,
+                        Set.of(),
+                        (exchange, query) ->
+                                exchange.respondWithJson(Descriptions.describeQuery(client.describeQuery(query)))),
                 new Route("POST", "/v1/tables/([^/]+)/segments", Permission.INGEST, Set.of(), tables::ingestSegments),
                 new Route("POST", "/v1/tables/([^/]+)/rows", Permission.ADMIN, Set.of(), tables::loadReferenceTable),
                 new Route("GET", "/v1/queries/([^/]+)/events", Permission.READ, Set.of("from"), events::streamEvents),

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.australis.client.RowBuffer;
@@ -29,13 +30,16 @@ final class RequestParser {
     /** Absent columns cost memory but no bytes of the body, so the values have a limit of their own. */
     static final int MAX_VALUE_COUNT = 2_000_000;
 
+    private static final int MAX_STREAM_NAME_COUNT = 100_000;
+
     private final TableDefinition table;
     private final JsonParser parser;
     private final RowBuffer rowBuffer;
-    private long valueCount;
+    private long totalRowCount;
+    private int streamNameCount;
 
-    /** One stream's rows in {@code [from, to)}. */
-    record Segment(String stream, long from, long to, Batch rows) {}
+    /** All rows that {@code streams} have in {@code [from, to)}. */
+    record Segment(List<String> streams, long from, long to, Batch rows) {}
 
     private interface FieldReader<T> {
         T read(RequestParser parser) throws IOException;
@@ -48,18 +52,20 @@ final class RequestParser {
     }
 
     static List<Segment> parseSegments(TableDefinition table, byte[] body) {
-        return parseBody(table, body, "segments", RequestParser::readSegments);
+        return parseBody(table, body, List.of("segments"), RequestParser::readSegments);
     }
 
     static Batch parseReferenceRows(TableDefinition table, byte[] body) {
-        return parseBody(table, body, "rows", parser -> parser.readRows("rows"));
+        return parseBody(table, body, List.of("rows", "columns"), parser -> parser.readBatch(""));
     }
 
-    /** Parses an object that has exactly one field. */
-    private static <T> T parseBody(TableDefinition table, byte[] body, String field, FieldReader<T> reader) {
+    /** Parses an object that has exactly one of {@code fields}. */
+    private static <T> T parseBody(TableDefinition table, byte[] body, List<String> fields, FieldReader<T> reader) {
         try (JsonParser parser = Json.MAPPER.createParser(body)) {
-            String expectation = "the body must be one JSON object with the single field '" + field + "'";
-            if (parser.nextToken() != JsonToken.START_OBJECT || !field.equals(parser.nextFieldName())) {
+            String expectation =
+                    "the body must be one JSON object with the single field '" + String.join("' or '", fields) + "'";
+            if (parser.nextToken() != JsonToken.START_OBJECT
+                    || !fields.contains(String.valueOf(parser.nextFieldName()))) {
                 throw AustralisException.invalid(expectation);
             }
             parser.nextToken();
@@ -91,7 +97,7 @@ final class RequestParser {
     private Segment readSegment(String path) throws IOException {
         requireToken(JsonToken.START_OBJECT, path, "an object");
         Set<String> fields = new HashSet<>();
-        String stream = null;
+        List<String> streams = List.of();
         long from = 0;
         long to = 0;
         Batch rows = Batch.EMPTY;
@@ -101,19 +107,23 @@ final class RequestParser {
             }
             parser.nextToken();
             switch (field) {
-                case "stream" -> stream = readScalar(path + ".stream: ");
+                case "stream" -> streams = List.of(readStreamName(path + ".stream: "));
+                case "streams" -> streams = readStreamNames(path + ".streams");
                 case "from" -> from = readBoundary(path + ".from: ", Timestamps.BEGINNING);
                 case "to" -> to = readBoundary(path + ".to: ", Timestamps.END);
-                case "rows" -> rows = readRows(path + ".rows");
+                case "rows", "columns" -> rows = readBatch(path + ".");
                 default -> throw AustralisException.invalid(path + ": unknown field " + Values.quoteText(field));
             }
         }
         // An omitted 'to' must not close the stream, as null does.
-        if (stream == null || !fields.contains("from") || !fields.contains("to")) {
+        if (streams.isEmpty() || !fields.contains("from") || !fields.contains("to")) {
             throw AustralisException.invalid(path + ": the fields 'stream', 'from' and 'to' are required");
         }
+        if (fields.containsAll(Set.of("stream", "streams")) || fields.containsAll(Set.of("rows", "columns"))) {
+            throw AustralisException.invalid(path + ": 'streams' excludes 'stream', and 'columns' excludes 'rows'");
+        }
         requireRowsInSpan(path, new Span(from, to), rows);
-        return new Segment(stream, from, to, rows);
+        return new Segment(streams, from, to, rows);
     }
 
     private void requireRowsInSpan(String path, Span span, Batch rows) {
@@ -139,11 +149,45 @@ final class RequestParser {
         }
     }
 
+    private List<String> readStreamNames(String path) throws IOException {
+        requireToken(JsonToken.START_ARRAY, path, "an array");
+        Set<String> names = new LinkedHashSet<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            requireWithinLimit(++streamNameCount, MAX_STREAM_NAME_COUNT, "stream names");
+            names.add(readStreamName(path + ": "));
+        }
+        return List.copyOf(names);
+    }
+
+    private String readStreamName(String errorPrefix) throws IOException {
+        String name = readScalar(errorPrefix);
+        if (name == null) {
+            throw AustralisException.invalid(errorPrefix + "a stream name is required");
+        }
+        return name;
+    }
+
+    /** Reads the value of the current field, which is {@code rows} or {@code columns}. */
+    private Batch readBatch(String pathPrefix) throws IOException {
+        String path = pathPrefix + parser.currentName();
+        if (parser.currentName().equals("rows")) {
+            return readRows(path);
+        }
+        requireToken(JsonToken.START_OBJECT, path, "an object");
+        Batch rows =
+                new ColumnsParser(table, parser, count -> validateRowCount(totalRowCount + count)).readColumns(path);
+        totalRowCount += rows.rowCount();
+        return rows;
+    }
+
+    private void validateRowCount(long rowCount) {
+        requireWithinLimit(rowCount * table.schema().size(), MAX_VALUE_COUNT, "values (rows times columns)");
+    }
+
     private Batch readRows(String path) throws IOException {
         requireToken(JsonToken.START_ARRAY, path, "an array");
         for (int row = 0; parser.nextToken() != JsonToken.END_ARRAY; row++) {
-            valueCount += table.schema().size();
-            requireWithinLimit(valueCount, MAX_VALUE_COUNT, "values (rows times columns)");
+            validateRowCount(++totalRowCount);
             if (parser.currentToken() != JsonToken.START_OBJECT) {
                 throw AustralisException.invalid(path + "[" + row + "]: expected an object");
             }

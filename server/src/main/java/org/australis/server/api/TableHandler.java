@@ -40,12 +40,11 @@ final class TableHandler {
         node.authorizeStreams(
                 exchange.getPrincipal(),
                 source.getDefinition().name(),
-                segments.stream().map(RequestParser.Segment::stream).toList());
+                segments.stream().flatMap(segment -> segment.streams().stream()).toList());
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
         try {
             for (RequestParser.Segment segment : segments) {
-                acknowledgements.add(
-                        source.send(List.of(segment.stream()), segment.from(), segment.to(), segment.rows()));
+                acknowledgements.add(source.send(segment.streams(), segment.from(), segment.to(), segment.rows()));
             }
             awaitAcknowledgements(acknowledgements);
         } finally {

@@ -39,13 +39,61 @@ class RequestParserTest {
             {"segments": [{"stream": "1", "from": "2027-01-01", "to": "2027-01-02", "rows": [
               {"ts": "2027-01-01T01:00:00Z", "count": 1}, {"ts": "2027-01-01T02:00:00Z", "count": 2}]}]}""";
 
+    private static final String COLUMNAR_BODY = """
+            {"segments": [{"streams": ["1", "2"], "from": null, "to": "1970-01-02", "columns": {
+              "ts": {"timestamp": "BwAAAAAAAAAIAAAAAAAAAA=="}, "count": [9007199254740993, 2],
+              "snr": {"nulls": "AQA=", "float64": "AAAAAAAAAAAAAAAAAAD4Pw=="}}}]}""";
+
+    @Test
+    void readsPackedAndTextColumns() {
+        RequestParser.Segment segment = parse(COLUMNAR_BODY).getFirst();
+
+        Batch rows = segment.rows();
+        assertThat(segment.streams()).containsExactly("1", "2");
+        assertThat(rows.rowCount()).isEqualTo(2);
+        assertThat(rows.times()).startsWith(7, 8);
+        assertThat(rows.getColumn(1).nulls()).startsWith(true, true);
+        assertThat(rows.getLongs(2)).startsWith(9_007_199_254_740_993L, 2);
+        assertThat(rows.getColumn(3).nulls()).startsWith(true, false);
+        assertThat(rows.getDoubles(3)[1]).isEqualTo(1.5);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            , 2]         | ]                | columns.count: has 1 values; expected 2
+            , 2]         | , null]          | columns.count[1]: the value is NULL
+            , 2]         | , [2]]           | expected an array of scalars
+            "count"      | "SNR"            | the column appears twice
+            "snr"        | "stream_id"      | has a fraction
+            "timestamp"  | "int64"          | columns.ts[0]
+            "timestamp"  | "int32"          | unexpected field 'int32'
+            AQA=         | AQ==             | expected 8 bytes per row
+            AQA=         | ?                | malformed JSON
+            BwAAAAAAAAAI | BwAAAAAAAH8I     | columns.ts[0]
+            "from": null | "from": "1970-01-01 01:00:00" | outside the segment's span
+            "from"       | "rows": [], "from" | 'columns' excludes 'rows'
+            """)
+    void refusesInvalidColumns(String original, String replacement, String expectedMessage) {
+        assertThatThrownBy(() -> parse(COLUMNAR_BODY.replace(original, replacement)))
+                .isInstanceOf(AustralisException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void absentColumnsCountTowardTheValueLimit() {
+        String values =
+                ", 2".repeat(RequestParser.MAX_VALUE_COUNT / TABLE.schema().size());
+        assertThatThrownBy(() -> parse(COLUMNAR_BODY.replace(", 2]", values + "]")))
+                .hasMessageContaining("over 2000000 values");
+    }
+
     @Test
     void convertsValuesExactlyInAnyFieldOrder() {
         RequestParser.Segment segment = parse("""
                 {"segments": [{"rows": [{"price": 123456789.123456789, "SNR": -0.0, "count": 9007199254740993,
                   "ts": "1970-01-01 00:00:00.000000007"}], "to": null, "from": null, "stream": 12}]}""").getFirst();
 
-        assertThat(segment.stream()).isEqualTo("12");
+        assertThat(segment.streams()).containsExactly("12");
         assertThat(new Span(segment.from(), segment.to())).isEqualTo(new Span(Timestamps.BEGINNING, Timestamps.END));
         Batch rows = segment.rows();
         assertThat(rows.rowCount()).isOne();

@@ -1,0 +1,45 @@
+package org.australis.server.api;
+
+import java.util.List;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.jspecify.annotations.Nullable;
+
+/** The response bodies that describe a table or a query. */
+final class Descriptions {
+    record ColumnBody(String name, String type, boolean nullable) {}
+
+    record TableBody(
+            String name, List<ColumnBody> columns, @Nullable String timeColumn) {}
+
+    record QueryBody(long id, String name, List<ColumnBody> columns, List<String> key) {}
+
+    private Descriptions() {}
+
+    static TableBody describeTable(TableDefinition table) {
+        List<ColumnBody> columns = listColumns(table.schema());
+        return new TableBody(
+                table.name(),
+                columns,
+                table.timeColumn() < 0 ? null : columns.get(table.timeColumn()).name());
+    }
+
+    static QueryBody describeQuery(QueryDescription query) {
+        List<ColumnBody> columns = listColumns(query.schema());
+        return new QueryBody(
+                query.id(),
+                query.name(),
+                columns,
+                query.keyColumns().stream()
+                        .map(index -> columns.get(index).name())
+                        .toList());
+    }
+
+    private static List<ColumnBody> listColumns(Schema schema) {
+        return schema.fields().stream()
+                .map(field -> new ColumnBody(
+                        field.name(), field.type().toString(), field.type().nullable()))
+                .toList();
+    }
+}
