@@ -1,0 +1,26 @@
+"""Client of Australis, the replicated continuous SQL engine. Begin with `connect`."""
+
+from australis._client import Client, SqlResult, connect
+from australis._errors import AustralisError
+from australis._events import Alert, Event, MissingInput, Row, Stable, Status, Tentative, Undo
+from australis._schema import Column, QueryDescription, TableDescription
+from australis._writer import Writer
+
+__all__ = [
+    "Alert",
+    "AustralisError",
+    "Client",
+    "Column",
+    "Event",
+    "MissingInput",
+    "QueryDescription",
+    "Row",
+    "SqlResult",
+    "Stable",
+    "Status",
+    "TableDescription",
+    "Tentative",
+    "Undo",
+    "Writer",
+    "connect",
+]

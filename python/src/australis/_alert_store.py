@@ -1,0 +1,110 @@
+"""Keeps a subscription's position, lifecycle and undelivered changes in one SQLite database."""
+
+import json
+import sqlite3
+from collections.abc import Iterator
+from contextlib import ExitStack
+from dataclasses import asdict
+from pathlib import Path
+
+import pandas as pd
+
+from australis import _lifecycle
+from australis._errors import AustralisError
+from australis._events import Alert
+from australis._schema import JsonObject, QueryDescription, decode_records
+from australis._time import END, convert_to_nanoseconds
+
+_APPLICATION_ID = int.from_bytes(b"AALP")
+_FORMAT_VERSION = 1
+_SCHEMA = f"""
+PRAGMA application_id = {_APPLICATION_ID};
+PRAGMA user_version = {_FORMAT_VERSION};
+CREATE TABLE subscription (query TEXT, frontier INTEGER, acknowledged_count INTEGER);
+CREATE TABLE outbox (json TEXT);
+{_lifecycle.SCHEMA}
+"""
+
+
+class AlertStore:
+    """Delivers `new` at most once and the other changes at least once, across crashes if there is a `state_file`."""
+
+    def __init__(self, state_file: str | Path | None, query: QueryDescription, start: int) -> None:
+        self._state_file = state_file
+        self._query = query
+        with ExitStack() as cleanup:
+            try:
+                # An empty name is a temporary database that spills to disk.
+                self._database = sqlite3.connect(state_file or "", timeout=0, check_same_thread=False)
+                cleanup.callback(self.close)
+                self.frontier = self._initialize_database(start)
+                self._lifecycle = _lifecycle.Lifecycle(self._database)
+            except sqlite3.DatabaseError as error:
+                if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
+                    raise AustralisError(
+                        "conflict", f"state_file {state_file} is in use by another subscriber"
+                    ) from error
+                raise AustralisError("invalid", f"cannot use state_file {state_file}: {error}") from error
+            cleanup.pop_all()
+
+    def deliver_pending(self) -> Iterator[Alert]:
+        """Yield the changes that the previous subscriber did not acknowledge."""
+        for text, count in self._database.execute(
+            "SELECT json, acknowledged_count FROM outbox, subscription"
+        ).fetchall():
+            yield from self._deliver_batch(json.loads(text), count)
+
+    def deliver_event(self, event: JsonObject, withdrawal_delay_nanoseconds: int) -> Iterator[Alert]:
+        """Apply `event` and yield its changes. The previous iterator must be exhausted."""
+        if event["type"] not in ("stable", "tentative"):
+            return
+        is_stable = event["type"] == "stable"
+        with self._database:
+            if is_stable:
+                changes = self._lifecycle.apply_stable(event, withdrawal_delay_nanoseconds)
+                self.frontier = convert_to_nanoseconds(event["to"], END)
+            else:
+                changes = self._lifecycle.apply_tentative(event)
+            batch = {"changes": changes, "stable": is_stable, "missing": event.get("missing", [])}
+            if self._state_file:
+                self._database.execute("REPLACE INTO outbox (rowid, json) VALUES (1, ?)", [json.dumps(batch)])
+                self._database.execute("UPDATE subscription SET frontier = ?, acknowledged_count = 0", [self.frontier])
+        yield from self._deliver_batch(batch, 0)
+
+    def close(self) -> None:
+        self._database.close()
+
+    def _deliver_batch(self, batch: JsonObject, acknowledged_count: int) -> Iterator[Alert]:
+        changes = batch["changes"][acknowledged_count:]
+        records = decode_records(self._query.columns, [row["values"] for _, row in changes])
+        for count, ((change_type, row), values) in enumerate(
+            zip(changes, records, strict=True), acknowledged_count + 1
+        ):
+            if self._state_file and change_type == "new":
+                self._database.execute("PRAGMA synchronous = FULL")
+                self._acknowledge_changes(count)
+                self._database.execute("PRAGMA synchronous = NORMAL")
+            yield Alert(row["id"], pd.Timestamp(row["time"]), values, change_type, batch["stable"], batch["missing"])
+            if self._state_file and change_type != "new":
+                self._acknowledge_changes(count)
+
+    def _acknowledge_changes(self, count: int) -> None:
+        with self._database:
+            self._database.execute("UPDATE subscription SET acknowledged_count = ?", [count])
+
+    def _initialize_database(self, start: int) -> int:
+        """Lock the database, create or validate its tables, and return the stored frontier."""
+        identity = json.dumps(asdict(self._query))
+        self._database.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")
+        if not self._database.execute("SELECT 1 FROM sqlite_master").fetchall():
+            with self._database:
+                self._database.executescript(f"BEGIN; {_SCHEMA}")
+                self._database.execute("INSERT INTO subscription VALUES (?, ?, 0)", [identity, start])
+        file_format = self._database.execute("SELECT * FROM pragma_application_id, pragma_user_version").fetchall()
+        if file_format != [(_APPLICATION_ID, _FORMAT_VERSION)]:
+            raise AustralisError("invalid", f"{self._state_file} is not a state file of version {_FORMAT_VERSION}")
+        self._database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")
+        [(stored_identity, frontier)] = self._database.execute("SELECT query, frontier FROM subscription")
+        if stored_identity != identity:
+            raise AustralisError("conflict", f"state_file {self._state_file} belongs to another query")
+        return int(frontier)

@@ -1,0 +1,190 @@
+"""The entry point of the client."""
+
+import json
+import os
+from collections.abc import Generator, Sequence
+from contextlib import closing
+from dataclasses import dataclass
+from datetime import timedelta
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+from urllib.parse import quote
+
+import pandas as pd
+import yaml
+
+from australis._alert_store import AlertStore
+from australis._encoding import Rows, convert_to_frame, encode_columns
+from australis._errors import AustralisError
+from australis._events import Alert, Event, decode_event
+from australis._record import convert_to_astropy, fetch_stable_frontier, read_stable_frame
+from australis._schema import Column, QueryDescription, TableDescription
+from australis._subscription import format_query_path, read_events
+from australis._time import BEGINNING, END, TimeLike, convert_to_nanoseconds
+from australis._transport import Transport
+from australis._writer import Writer
+
+if TYPE_CHECKING:
+    from astropy.table import Table
+
+_DEFAULT_TIMEOUT_SECONDS = 60.0
+
+
+@dataclass(frozen=True)
+class SqlResult:
+    """The result of one statement: a message, or a table of text."""
+
+    message: str
+    columns: list[str]
+    rows: list[list[str]]
+
+
+class Client:
+    """A thread-safe connection to the nodes at `urls`, in order of preference.
+
+    A request is retried for `timeout` seconds. An established subscription is retried without a limit.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | Path | None = None,
+        timeout: float = _DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        self._transport = Transport([urls] if isinstance(urls, str) else urls, token.strip(), ca_file, timeout)
+
+    def execute_sql(self, sql: str) -> list[SqlResult]:
+        """Run statements in order. After an `unavailable` error, any prefix of them may have taken effect."""
+        response = self._transport.request_json("/v1/sql", sql.encode(), idempotent=False, read_timeout=300)
+        return [SqlResult(result["message"], result["columns"], result["rows"]) for result in response["results"]]
+
+    def get_status(self, query: str | None = None) -> dict[str, Any]:
+        """Return the status of the cluster, or of `query`, as in the HTTP API."""
+        return self._transport.request_json("/v1/status" if query is None else f"{format_query_path(query)}/status")
+
+    def describe_table(self, table: str) -> TableDescription:
+        body = self._transport.request_json(f"/v1/tables/{quote(table, safe='')}")
+        return TableDescription(body["name"], _parse_columns(body), body["time_column"])
+
+    def describe_query(self, query: str) -> QueryDescription:
+        body = self._transport.request_json(format_query_path(query))
+        return QueryDescription(body["id"], body["name"], _parse_columns(body), body["key"])
+
+    def load_reference_table(self, table: str, rows: Rows) -> None:
+        """Load the whole content of a reference table."""
+        description = self.describe_table(table)
+        body = json.dumps({"columns": encode_columns(description, convert_to_frame(description, rows))})
+        self._transport.request_json(f"/v1/tables/{quote(table, safe='')}/rows", body.encode(), read_timeout=60)
+
+    def open_writer(self, table: str, streams: str | Sequence[str], *, start: TimeLike | None = None) -> Writer:
+        """Return a writer that begins at the boundary `start`, by default the start of `streams`."""
+        names = [streams] if isinstance(streams, str) else streams
+        return Writer(self._transport, self.describe_table(table), names, convert_to_nanoseconds(start, BEGINNING))
+
+    def subscribe_events(
+        self, query: str, *, start: TimeLike | None = None, until: TimeLike | None = None
+    ) -> Generator[Event, None, None]:
+        """Yield the events of the result times `[start, until)`, until they are stable or the query ends."""
+        description = self.describe_query(query)
+        span = convert_to_nanoseconds(start, BEGINNING), convert_to_nanoseconds(until, END)
+        with closing(read_events(self._transport, description, *span)) as events:
+            for event in events:
+                yield decode_event(description.columns, event)
+
+    def subscribe_alerts(
+        self,
+        query: str,
+        *,
+        state_file: str | Path | None = None,
+        start: TimeLike | None = None,
+        until: TimeLike | None = None,
+        withdraw_after: timedelta = timedelta(seconds=30),
+    ) -> Generator[Alert, None, None]:
+        """Yield each alert's lifecycle: `new`, any `updated`, then `confirmed` or `withdrawn`.
+
+        With `state_file`, a later call resumes where this one stopped, and ignores `start`. A `new` is never yielded
+        twice; any other change is yielded again unless the caller has asked for the next one. An alert is withdrawn
+        when the stable record is `withdraw_after` past its result time without its id.
+        """
+        description = self.describe_query(query)
+        end = convert_to_nanoseconds(until, END)
+        delay_nanoseconds = pd.Timedelta(withdraw_after).value
+        if delay_nanoseconds < 0:
+            raise AustralisError("invalid", f"withdraw_after is negative: {withdraw_after}")
+        with (
+            closing(AlertStore(state_file, description, convert_to_nanoseconds(start, BEGINNING))) as store,
+            closing(read_events(self._transport, description, store.frontier, end)) as events,
+        ):
+            yield from store.deliver_pending()
+            for event in events:
+                is_last = convert_to_nanoseconds(event.get("to"), END) == end
+                yield from store.deliver_event(event, 0 if is_last else delay_nanoseconds)
+
+    def read_dataframe(
+        self, query: str, *, start: TimeLike | None = None, until: TimeLike | None = None
+    ) -> pd.DataFrame:
+        """Return the stable record of `[start, until)`, and wait for it. `until` defaults to the stable frontier."""
+        description = self.describe_query(query)
+        end = fetch_stable_frontier(self._transport, query) if until is None else convert_to_nanoseconds(until, END)
+        return read_stable_frame(self._transport, description, convert_to_nanoseconds(start, BEGINNING), end)
+
+    def read_astropy_table(
+        self, query: str, *, start: TimeLike | None = None, until: TimeLike | None = None
+    ) -> "Table":
+        """Like `read_dataframe`, with `Time` columns for timestamps and masks for NULL."""
+        return convert_to_astropy(self.read_dataframe(query, start=start, until=until))
+
+    def close(self) -> None:
+        """Close the connections. Subscriptions in other threads end at their next event."""
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+
+def connect(
+    directory: str | Path | None = None,
+    *,
+    region: str | None = None,
+    token: str | None = None,
+    timeout: float = _DEFAULT_TIMEOUT_SECONDS,
+) -> Client:
+    """Create a client from a cluster directory: by default `$AUSTRALIS_CLUSTER`, else `.australis`.
+
+    The nodes of `region` are preferred. `token` defaults to the first of `$AUSTRALIS_TOKEN_FILE`, `$AUSTRALIS_TOKEN`,
+    and `client.token` or `admin.token` in the directory.
+    """
+    path = Path(directory or os.environ.get("AUSTRALIS_CLUSTER") or ".australis")
+    if not (path / "cluster.yaml").is_file():
+        raise AustralisError("not_found", f"{path} has no cluster.yaml; pass directory or set AUSTRALIS_CLUSTER")
+    # BaseLoader keeps every scalar as text, including a region named 'no' or '01'.
+    nodes = yaml.load((path / "cluster.yaml").read_bytes(), yaml.BaseLoader)["nodes"]
+    if region is not None and all(node["region"] != region for node in nodes):
+        raise AustralisError("not_found", f"the cluster has no region {region!r}")
+    urls = [node["url"] for node in sorted(nodes, key=lambda node: node["region"] != region)]
+    ca_file = path / "ca.crt" if urls[0].startswith("https:") else None
+    if ca_file is not None and not ca_file.is_file():
+        raise AustralisError("not_found", f"{path} has no ca.crt, which a cluster with https:// URLs needs")
+    return Client(urls, _read_token(path) if token is None else token, ca_file=ca_file, timeout=timeout)
+
+
+def _read_token(directory: Path) -> str:
+    if token_file := os.environ.get("AUSTRALIS_TOKEN_FILE"):
+        return Path(token_file).read_text()
+    if token := os.environ.get("AUSTRALIS_TOKEN"):
+        return token
+    for name in ("client.token", "admin.token"):
+        if (directory / name).exists():
+            return (directory / name).read_text()
+    raise AustralisError(
+        "unauthorized", f"{directory} has no client.token or admin.token; pass token or set AUSTRALIS_TOKEN"
+    )
+
+
+def _parse_columns(description: dict[str, Any]) -> list[Column]:
+    return [Column(column["name"], column["type"], column["nullable"]) for column in description["columns"]]

@@ -1,0 +1,13 @@
+"""The client's exception."""
+
+
+class AustralisError(Exception):
+    """A failed operation. `code` is an error code of the HTTP API, such as `invalid` or `unavailable`."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return self.message

@@ -1,0 +1,106 @@
+"""The alert lifecycle over SQLite tables.
+
+The rules are those of the Java class `AlertLifecycle`, and both are tested against `lifecycle-cases.json`.
+"""
+
+import json
+import sqlite3
+from collections import OrderedDict
+from collections.abc import Iterable
+
+from australis._events import AlertType
+from australis._schema import JsonObject
+from australis._time import BEGINNING, END, convert_to_nanoseconds, parse_times
+
+MAX_CLOSED_ID_COUNT = 1_000_000
+
+SCHEMA = """
+CREATE TABLE tentative_rows (id INTEGER, time INTEGER, json TEXT, PRIMARY KEY (id, time)) WITHOUT ROWID;
+CREATE INDEX tentative_rows_by_time ON tentative_rows (time);
+CREATE TABLE open_alerts (id INTEGER PRIMARY KEY, time INTEGER, json TEXT);
+CREATE INDEX open_alerts_by_time ON open_alerts (time);
+CREATE TABLE closure_log (sequence INTEGER PRIMARY KEY, id INTEGER, confirmed INTEGER);
+"""
+
+Change = tuple[AlertType, JsonObject]
+
+
+class Lifecycle:
+    """Turns events of the HTTP API into changes. The caller commits the transaction of `database`."""
+
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self._database = database
+        # True for a confirmed id and False for a withdrawn one, least recently closed first.
+        self._closed_ids: OrderedDict[int, bool] = OrderedDict()
+        self._closure_log_length = 0
+        self._remember_closures(database.execute("SELECT id, confirmed FROM closure_log ORDER BY sequence"))
+
+    def apply_stable(self, event: JsonObject, withdrawal_delay_nanoseconds: int) -> list[Change]:
+        frontier = convert_to_nanoseconds(event["to"], END)
+        has_open_alerts = self._database.execute("SELECT 1 FROM open_alerts LIMIT 1").fetchone()
+        changes: list[Change] = []
+        confirmed_ids: dict[int, bool] = {}
+        for row in event["rows"]:
+            alert_id = _parse_id(row)
+            was_open = (
+                has_open_alerts and self._database.execute("DELETE FROM open_alerts WHERE id = ?", [alert_id]).rowcount
+            )
+            if not (confirmed_ids.pop(alert_id, False) or was_open or alert_id in self._closed_ids):
+                changes.append(("new", row))
+            changes.append(("confirmed", row))
+            confirmed_ids[alert_id] = True
+        self._database.execute("DELETE FROM tentative_rows WHERE time < ?", [frontier])
+        # An open alert has the time of its latest tentative row, so one before the frontier has no such row left.
+        cutoff = END if frontier == END else max(BEGINNING, frontier - withdrawal_delay_nanoseconds)
+        withdrawn = self._database.execute(
+            "SELECT id, json FROM open_alerts WHERE time < ? ORDER BY time, id", [cutoff]
+        ).fetchall()
+        self._database.execute("DELETE FROM open_alerts WHERE time < ?", [cutoff])
+        changes.extend(("withdrawn", json.loads(text)) for _, text in withdrawn)
+        self._log_closures([*confirmed_ids.items(), *((alert_id, False) for alert_id, _ in withdrawn)])
+        return changes
+
+    def apply_tentative(self, event: JsonObject) -> list[Change]:
+        span = [convert_to_nanoseconds(event["from"], BEGINNING), convert_to_nanoseconds(event["to"], END)]
+        replaced = self._database.execute(
+            "SELECT id FROM tentative_rows WHERE time >= ? AND time < ? ORDER BY time, id", span
+        ).fetchall()
+        self._database.execute("DELETE FROM tentative_rows WHERE time >= ? AND time < ?", span)
+        times = parse_times([row["time"] for row in event["rows"]]).astype("int64").tolist()
+        added = [(_parse_id(row), time, json.dumps(row)) for row, time in zip(event["rows"], times, strict=True)]
+        self._database.executemany("REPLACE INTO tentative_rows VALUES (?, ?, ?)", added)
+        affected_ids = dict.fromkeys(fields[0] for fields in replaced + added)
+        return [change for alert_id in affected_ids if (change := self._update_open_alert(alert_id))]
+
+    def _update_open_alert(self, alert_id: int) -> Change | None:
+        latest = self._database.execute(
+            "SELECT time, json FROM tentative_rows WHERE id = ? ORDER BY time DESC LIMIT 1", [alert_id]
+        ).fetchone()
+        if latest is None or self._closed_ids.get(alert_id):
+            return None
+        previous = self._database.execute("SELECT json FROM open_alerts WHERE id = ?", [alert_id]).fetchone()
+        self._database.execute("REPLACE INTO open_alerts VALUES (?, ?, ?)", [alert_id, *latest])
+        row = json.loads(latest[1])
+        if previous is None:
+            return ("updated" if alert_id in self._closed_ids else "new", row)
+        return None if json.loads(previous[0])["values"] == row["values"] else ("updated", row)
+
+    def _log_closures(self, closures: list[tuple[int, bool]]) -> None:
+        self._remember_closures(closures)
+        if self._closure_log_length > 2 * MAX_CLOSED_ID_COUNT:
+            self._database.execute("DELETE FROM closure_log")
+            closures = list(self._closed_ids.items())
+            self._closure_log_length = len(closures)
+        self._database.executemany("INSERT INTO closure_log (id, confirmed) VALUES (?, ?)", closures)
+
+    def _remember_closures(self, closures: Iterable[tuple[int, bool]]) -> None:
+        for alert_id, is_confirmed in closures:
+            self._closure_log_length += 1
+            self._closed_ids[alert_id] = is_confirmed
+            self._closed_ids.move_to_end(alert_id)
+            if len(self._closed_ids) > MAX_CLOSED_ID_COUNT:
+                self._closed_ids.popitem(last=False)
+
+
+def _parse_id(row: JsonObject) -> int:
+    return int.from_bytes(bytes.fromhex(row["id"]), signed=True)

@@ -1,0 +1,47 @@
+"""Reads the stable record into pandas and astropy."""
+
+from typing import TYPE_CHECKING
+
+import pandas as pd
+
+from australis._errors import AustralisError
+from australis._schema import JsonObject, QueryDescription, build_frame
+from australis._subscription import format_query_path, read_events
+from australis._time import BEGINNING, END, convert_to_nanoseconds
+from australis._transport import Transport
+
+if TYPE_CHECKING:
+    from astropy.table import Table
+
+_CHUNK_ROW_COUNT = 16_384
+
+
+def fetch_stable_frontier(transport: Transport, query: str) -> int:
+    """Return the end of the record, or raise `unavailable` if no replica reports it."""
+    [status] = transport.request_json(f"{format_query_path(query)}/status")["queries"]
+    if status["ended"]:
+        return END
+    if status["stable_frontier"] is None and any("fragment" in item for item in status["missing"]):
+        raise AustralisError("unavailable", f"no replica of the record of query {query!r} is reachable")
+    return convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
+
+
+def read_stable_frame(transport: Transport, query: QueryDescription, start: int, until: int) -> pd.DataFrame:
+    chunks = []
+    records: list[JsonObject] = []
+    for event in read_events(transport, query, start, until, transport.timeout):
+        if event["type"] == "stable":
+            records += [row["values"] for row in event["rows"]]
+        if len(records) >= _CHUNK_ROW_COUNT:
+            chunks.append(build_frame(query.columns, records))
+            records.clear()
+    if transport.closed:
+        raise AustralisError("unavailable", "the client was closed before the record was complete")
+    return pd.concat([*chunks, build_frame(query.columns, records)], ignore_index=True)
+
+
+def convert_to_astropy(frame: pd.DataFrame) -> "Table":
+    from astropy.table import Table
+
+    timestamps = {name: frame[name].dt.tz_convert(None) for name in frame.select_dtypes("datetimetz").columns}
+    return Table.from_pandas(frame.assign(**timestamps))

@@ -1,0 +1,110 @@
+"""Descriptions of tables and queries, and the conversion of JSON values to Python and pandas types."""
+
+import base64
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import Any
+
+import pandas as pd
+
+from australis._time import parse_times
+
+JsonObject = dict[str, Any]
+
+_SECONDS_BY_UNIT = {"H": 3600, "M": 60, "S": 1}
+
+
+def _parse_interval(text: str) -> pd.Timedelta:
+    # pandas does not parse signed components, as in PT-1M-0.5S.
+    seconds = sum(Decimal(number) * _SECONDS_BY_UNIT[unit] for number, unit in re.findall(r"(-?[\d.]+)([HMS])", text))
+    return pd.Timedelta(int(seconds * 10**9), unit="ns")
+
+
+_PARSERS_BY_KIND: dict[str, Callable[[Any], Any]] = {
+    "BINARY": base64.b64decode,
+    "DECIMAL": Decimal,
+    "DOUBLE": float,
+    "INTERVAL": _parse_interval,
+    "REAL": float,
+    "TIMESTAMP": pd.Timestamp,
+}
+
+_DTYPES_BY_KIND = {
+    "BIGINT": "Int64",
+    "BOOLEAN": "boolean",
+    "DOUBLE": "float64",
+    "INT": "Int32",
+    "INTERVAL": "timedelta64[ns]",
+    "REAL": "float32",
+    "VARCHAR": "string",
+}
+
+
+@dataclass(frozen=True)
+class Column:
+    """A column. `type` is SQL text, such as `TIMESTAMP(6)`."""
+
+    name: str
+    type: str
+    nullable: bool
+
+    @property
+    def kind(self) -> str:
+        """The type's name without parameters."""
+        return "ARRAY" if self.type.endswith(" ARRAY") else self.type.partition("(")[0]
+
+
+@dataclass(frozen=True)
+class TableDescription:
+    """A table. A reference table has no `time_column`."""
+
+    name: str
+    columns: list[Column]
+    time_column: str | None
+
+
+@dataclass(frozen=True)
+class QueryDescription:
+    """A query. `id` is never reused, and `key` names the columns that identify an alert."""
+
+    id: int
+    name: str
+    columns: list[Column]
+    key: list[str]
+
+
+def decode_records(columns: list[Column], records: list[JsonObject]) -> list[dict[str, Any]]:
+    """Convert the `values` objects of rows to Python values."""
+    decoded = [record.copy() for record in records]
+    for column in columns:
+        if parse_value := _find_parser(column):
+            name = column.name
+            for record in decoded:
+                if (value := record[name]) is not None:
+                    record[name] = parse_value(value)
+    return decoded
+
+
+def build_frame(columns: list[Column], records: list[JsonObject]) -> pd.DataFrame:
+    """Convert the `values` objects of rows to a DataFrame whose dtypes depend only on `columns`."""
+    series = {}
+    for column in columns:
+        values = [record[column.name] for record in records]
+        if column.kind == "TIMESTAMP":
+            series[column.name] = pd.Series(parse_times(values))
+            continue
+        if parse_value := _find_parser(column):
+            values = [None if value is None else parse_value(value) for value in values]
+        series[column.name] = pd.Series(values, dtype=_DTYPES_BY_KIND.get(column.kind, "object"))
+    return pd.DataFrame(series)
+
+
+def _find_parser(column: Column) -> Callable[[Any], Any] | None:
+    if column.kind != "ARRAY":
+        return _PARSERS_BY_KIND.get(column.kind)
+    parse_element = _find_parser(Column(column.name, column.type.removesuffix(" ARRAY"), nullable=True))
+    if parse_element is None:
+        return None
+    return lambda elements: [None if element is None else parse_element(element) for element in elements]

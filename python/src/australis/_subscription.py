@@ -1,0 +1,107 @@
+"""Reads a query's events as JSON, and resumes at another node after a failure."""
+
+import io
+import json
+import math
+import time
+from collections.abc import Generator, Iterable, Iterator
+from contextlib import closing
+from urllib.parse import quote, urlencode
+
+from urllib3.exceptions import HTTPError
+
+from australis._errors import AustralisError
+from australis._schema import JsonObject, QueryDescription
+from australis._time import BEGINNING, END, convert_to_nanoseconds, format_time
+from australis._transport import LOG, RETRY_DELAY_SECONDS, Transport, is_transient
+
+# A node sends an event at least once a second.
+_SILENCE_TIMEOUT_SECONDS = 2.5
+
+
+def format_query_path(query: str) -> str:
+    return f"/v1/queries/{quote(query, safe='')}"
+
+
+def read_events(
+    transport: Transport, query: QueryDescription, start: int, until: int, timeout: float = math.inf
+) -> Generator[JsonObject, None, None]:
+    """Yield the events of `[start, until)` until that span is stable, or `transport` is closed.
+
+    The first span after a reconnection is preceded by an undo of all tentative rows. Raises `unavailable` on a
+    connection failure after `timeout` seconds without stable output.
+    """
+    frontier = tentative_end = start
+    deadline = time.monotonic() + timeout
+    while frontier < until and not transport.closed:
+        needs_undo = tentative_end > frontier
+        try:
+            with closing(_read_connection(transport, query, frontier)) as events:
+                for event in events:
+                    if transport.closed:
+                        return
+                    if event["type"] == "status":
+                        yield event
+                    elif convert_to_nanoseconds(event["from"], BEGINNING) < until:
+                        if needs_undo:
+                            needs_undo = False
+                            yield {"type": "undo", "from": format_time(frontier), "to": format_time(tentative_end)}
+                        end = _clip_event(event, until)
+                        if event["type"] == "stable":
+                            frontier = end
+                            deadline = time.monotonic() + timeout
+                        tentative_end = max(tentative_end, end)
+                        yield event
+                        if frontier == until:
+                            return
+        except (AustralisError, HTTPError) as error:
+            if not is_transient(error):
+                raise
+            if time.monotonic() > deadline:
+                raise AustralisError("unavailable", f"cannot read query {query.name!r}: {error}") from error
+            LOG.warning("Resuming query %r at the next node: %s", query.name, error)
+            transport.select_next_node()
+            yield {"type": "status", "state": "stalled", "missing": []}
+            time.sleep(RETRY_DELAY_SECONDS)
+
+
+def _read_connection(transport: Transport, query: QueryDescription, start: int) -> Generator[JsonObject, None, None]:
+    path = format_query_path(query.name)
+    if transport.open_response(path, _SILENCE_TIMEOUT_SECONDS).json()["id"] != query.id:
+        raise AustralisError("not_found", f"query {query.name!r} was dropped")
+    parameters = "" if start == BEGINNING else "?" + urlencode({"from": format_time(start)})
+    # A DECIMAL must not pass through a float, so fractional numbers then stay text until their column is decoded.
+    has_decimals = any(column.type.startswith("DECIMAL") for column in query.columns)
+    decoder = json.JSONDecoder(parse_float=str if has_decimals else None)
+    with closing(transport.open_response(f"{path}/events{parameters}", _SILENCE_TIMEOUT_SECONDS)) as response:
+        stalled_status_count = 0
+        for line in _split_lines(response.stream(None)):
+            event = decoder.decode(line.decode())
+            if event["type"] == "error":
+                raise AustralisError(event["code"], event["message"])
+            yield event
+            lacks_replica = event.get("state") == "stalled" and any("fragment" in item for item in event["missing"])
+            stalled_status_count = stalled_status_count + 1 if lacks_replica else 0
+            if stalled_status_count > 2:
+                raise AustralisError("unavailable", "the node reaches no replica of a fragment")
+    raise AustralisError("unavailable", "the node closed the event stream")
+
+
+def _split_lines(chunks: Iterable[bytes]) -> Iterator[bytes]:
+    """Yield each complete line as soon as it has arrived."""
+    fragments: list[bytes] = []
+    for chunk in chunks:
+        for fragment in io.BytesIO(chunk):
+            fragments.append(fragment)
+            if fragment.endswith(b"\n"):
+                yield b"".join(fragments)
+                fragments.clear()
+
+
+def _clip_event(event: JsonObject, until: int) -> int:
+    """Remove the part of `event` from `until` on, and return the end of its span."""
+    end = convert_to_nanoseconds(event["to"], END)
+    if end > until:
+        event["to"] = format_time(until)
+        event["rows"] = [row for row in event.get("rows", []) if convert_to_nanoseconds(row["time"], END) < until]
+    return min(end, until)

@@ -1,0 +1,90 @@
+"""The lifecycle and its state file, without a cluster."""
+
+import json
+import re
+from contextlib import closing
+from dataclasses import replace
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import pytest
+from local_cluster import REPOSITORY
+
+from australis import Alert, AustralisError, Column, QueryDescription, _lifecycle
+from australis._alert_store import AlertStore
+from australis._time import format_time
+
+CASES = json.loads((REPOSITORY / "client/src/test/resources/lifecycle-cases.json").read_text())["cases"]
+QUERY = QueryDescription(1, "q", [Column("name", "VARCHAR", False), Column("snr", "INT", False)], ["name"])
+DELAY_NANOSECONDS = 30 * 10**9
+
+
+def parse_event(text: str) -> dict[str, Any]:
+    event_type, start, end = text.split()[:3]
+    rows = [
+        {"id": key.encode().hex().zfill(16), "time": format_seconds(time), "values": {"name": key, "snr": int(value)}}
+        for key, time, value in re.findall(r"(\w+)@(\d+)=(\d+)", text)
+    ]
+    return {"type": event_type, "from": format_seconds(start), "to": format_seconds(end), "rows": rows}
+
+
+def format_seconds(text: str) -> str | None:
+    formatted = None if text == "end" else format_time(int(text) * 10**9)
+    return formatted and formatted.replace("+00:00", "Z")
+
+
+def format_alert(alert: Alert) -> str:
+    return f"{alert.type} {alert.values['name']}@{alert.time.value // 10**9}={alert.values['snr']}"
+
+
+def apply_event(store: AlertStore, text: str, max_count: int | None = None) -> list[str]:
+    return [
+        format_alert(alert) for alert in islice(store.deliver_event(parse_event(text), DELAY_NANOSECONDS), max_count)
+    ]
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_shared_cases_hold_with_and_without_restarts(name: str, tmp_path: Path) -> None:
+    with closing(AlertStore(None, QUERY, 0)) as continuous:
+        for event, *expected in CASES[name]:
+            assert apply_event(continuous, event) == expected
+            with closing(AlertStore(tmp_path / "state", QUERY, 0)) as restarted:
+                assert list(restarted.deliver_pending()) == []
+                assert apply_event(restarted, event) == expected
+
+
+@pytest.mark.parametrize(("yielded_count", "resume_index"), [(1, 1), (2, 1), (3, 3), (4, 3)])
+def test_interruption_repeats_a_confirmation_but_no_new_alert(
+    yielded_count: int, resume_index: int, tmp_path: Path
+) -> None:
+    expected = ["new a@1=5", "confirmed a@1=5", "new b@2=6", "confirmed b@2=6"]
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        assert apply_event(store, "stable 0 10 a@1=5 b@2=6", yielded_count) == expected[:yielded_count]
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        assert [format_alert(alert) for alert in store.deliver_pending()] == expected[resume_index:]
+        assert store.frontier == 10 * 10**9
+
+
+def test_only_the_most_recent_ids_are_stored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_lifecycle, "MAX_CLOSED_ID_COUNT", 100)
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        for time in range(200):
+            rows = " ".join(f"{time}_{index}@{time}=1" for index in range(100))
+            apply_event(store, f"stable {time} {time + 1} {rows}", 1)
+    assert (tmp_path / "state").stat().st_size < 100_000
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        assert apply_event(store, "tentative 200 201 199_0@200=1 198_99@200=1") == ["new 198_99@200=1"]
+
+
+def test_refuses_a_locked_file_another_query_and_a_foreign_file(tmp_path: Path) -> None:
+    state_file = tmp_path / "state"
+    for _ in range(2):
+        with closing(AlertStore(state_file, QUERY, 0)), pytest.raises(AustralisError, match="in use"):
+            AlertStore(state_file, QUERY, 0)
+    with pytest.raises(AustralisError, match="another query"):
+        AlertStore(state_file, replace(QUERY, id=2), 0)
+    state_file.write_text("notes")
+    with pytest.raises(AustralisError, match="not a database"):
+        AlertStore(state_file, QUERY, 0)
+    assert state_file.read_text() == "notes"
