@@ -7,12 +7,10 @@ from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 
-import pandas as pd
-
 from australis import _lifecycle
 from australis._errors import AustralisError
-from australis._events import Alert
-from australis._schema import JsonObject, QueryDescription, decode_records
+from australis._events import Alert, decode_rows
+from australis._schema import JsonObject, QueryDescription
 from australis._time import END, convert_to_nanoseconds
 
 _APPLICATION_ID = int.from_bytes(b"AALP")
@@ -76,15 +74,13 @@ class AlertStore:
 
     def _deliver_batch(self, batch: JsonObject, acknowledged_count: int) -> Iterator[Alert]:
         changes = batch["changes"][acknowledged_count:]
-        records = decode_records(self._query.columns, [row["values"] for _, row in changes])
-        for count, ((change_type, row), values) in enumerate(
-            zip(changes, records, strict=True), acknowledged_count + 1
-        ):
+        rows = decode_rows(self._query.columns, [row for _, row in changes])
+        for count, ((change_type, _), fields) in enumerate(zip(changes, rows, strict=True), acknowledged_count + 1):
             if self._state_file and change_type == "new":
                 self._database.execute("PRAGMA synchronous = FULL")
                 self._acknowledge_changes(count)
                 self._database.execute("PRAGMA synchronous = NORMAL")
-            yield Alert(row["id"], pd.Timestamp(row["time"]), values, change_type, batch["stable"], batch["missing"])
+            yield Alert(*fields, change_type, batch["stable"], batch["missing"])
             if self._state_file and change_type != "new":
                 self._acknowledge_changes(count)
 

@@ -1,11 +1,14 @@
 """The values that subscriptions yield. A span is `[start, end)`; None is the beginning or the end of time."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import starmap
 from typing import Any, Literal, NotRequired, TypedDict
 
 import pandas as pd
 
 from australis._schema import Column, JsonObject, decode_records
+from australis._time import parse_times
 
 AlertType = Literal["new", "updated", "confirmed", "withdrawn"]
 
@@ -77,6 +80,14 @@ class Status:
 Event = Stable | Tentative | Undo | Status
 
 
+def decode_rows(columns: list[Column], rows: list[JsonObject]) -> Iterator[tuple[str, pd.Timestamp, dict[str, Any]]]:
+    """Return the fields of a `Row` for each row of the HTTP API."""
+    times = parse_times([row["time"] for row in rows])
+    return zip(
+        [row["id"] for row in rows], times, decode_records(columns, [row["values"] for row in rows]), strict=True
+    )
+
+
 def decode_event(columns: list[Column], event: JsonObject) -> Event:
     """Convert an event of the HTTP API."""
     if event["type"] == "status":
@@ -84,8 +95,5 @@ def decode_event(columns: list[Column], event: JsonObject) -> Event:
     start, end = (None if event[field] is None else pd.Timestamp(event[field]) for field in ("from", "to"))
     if event["type"] == "undo":
         return Undo(start, end)
-    records = decode_records(columns, [row["values"] for row in event["rows"]])
-    rows = [
-        Row(row["id"], pd.Timestamp(row["time"]), values) for row, values in zip(event["rows"], records, strict=True)
-    ]
+    rows = list(starmap(Row, decode_rows(columns, event["rows"])))
     return Stable(start, end, rows) if event["type"] == "stable" else Tentative(start, end, rows, event["missing"])

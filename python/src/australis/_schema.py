@@ -79,8 +79,11 @@ def decode_records(columns: list[Column], records: list[JsonObject]) -> list[dic
     """Convert the `values` objects of rows to Python values."""
     decoded = [record.copy() for record in records]
     for column in columns:
-        if parse_value := _find_parser(column):
-            name = column.name
+        name = column.name
+        if column.kind == "TIMESTAMP":
+            for record, time in zip(decoded, parse_times([record[name] for record in decoded]), strict=True):
+                record[name] = None if record[name] is None else time
+        elif parse_value := _find_parser(column):
             for record in decoded:
                 if (value := record[name]) is not None:
                     record[name] = parse_value(value)

@@ -8,6 +8,7 @@ from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing
 from urllib.parse import quote, urlencode
 
+import orjson
 from urllib3.exceptions import HTTPError
 
 from australis._errors import AustralisError
@@ -72,11 +73,10 @@ def _read_connection(transport: Transport, query: QueryDescription, start: int) 
     parameters = "" if start == BEGINNING else "?" + urlencode({"from": format_time(start)})
     # A DECIMAL must not pass through a float, so fractional numbers then stay text until their column is decoded.
     has_decimals = any(column.type.startswith("DECIMAL") for column in query.columns)
-    decoder = json.JSONDecoder(parse_float=str if has_decimals else None)
     with closing(transport.open_response(f"{path}/events{parameters}", _SILENCE_TIMEOUT_SECONDS)) as response:
         stalled_status_count = 0
         for line in _split_lines(response.stream(None)):
-            event = decoder.decode(line.decode())
+            event = json.loads(line, parse_float=str) if has_decimals else orjson.loads(line)
             if event["type"] == "error":
                 raise AustralisError(event["code"], event["message"])
             yield event

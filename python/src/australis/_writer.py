@@ -1,11 +1,14 @@
 """Sends the rows of streams as segments."""
 
-import json
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any
 from urllib.parse import quote
 
 import numpy as np
 import numpy.typing as npt
+import orjson
 import pandas as pd
 
 from australis._encoding import Rows, convert_to_frame, convert_to_times, encode_columns
@@ -16,6 +19,7 @@ from australis._transport import Transport
 
 _TARGET_VALUE_COUNT = 250_000
 _TARGET_BODY_BYTES = 4 << 20
+_MAX_CONCURRENT_REQUEST_COUNT = 4
 
 
 class Writer:
@@ -38,7 +42,7 @@ class Writer:
     def send_rows(self, rows: Rows, until: TimeLike | None = None) -> None:
         """Send all rows of the span `[boundary, until)`, in any order, and wait until they are durable.
 
-        `until` defaults to one nanosecond after the latest row. After an error `boundary` is unchanged, and an earlier
+        `until` defaults to one nanosecond after the latest row. After an error `boundary` is unchanged, and any
         part of the rows may be committed; repeating the call is safe.
         """
         frame, times = self._sort_rows(convert_to_frame(self._table, rows))
@@ -78,7 +82,19 @@ class Writer:
         return frame.iloc[order], times[order]
 
     def _send_span(self, frame: pd.DataFrame, times: npt.NDArray[np.int64], start: int, end: int) -> None:
-        """Send one request, or bisect the span if it is too large. Rows of equal time stay in one segment."""
+        """Overlap the encoding, transfer and commit of consecutive requests."""
+        path = f"/v1/tables/{quote(self._table.name, safe='')}/segments"
+        requests: deque[Future[Any]] = deque()
+        with ThreadPoolExecutor(_MAX_CONCURRENT_REQUEST_COUNT) as executor:
+            for body in self._encode_span(frame, times, start, end):
+                if len(requests) == _MAX_CONCURRENT_REQUEST_COUNT:
+                    requests.popleft().result()
+                requests.append(executor.submit(self._transport.request_json, path, body))
+            for request in requests:
+                request.result()
+
+    def _encode_span(self, frame: pd.DataFrame, times: npt.NDArray[np.int64], start: int, end: int) -> Iterator[bytes]:
+        """Yield one request body, or bisect the span if it is too large. Rows of equal time stay in one segment."""
         is_divisible = len(times) > 0 and times[0] < times[-1]
         if not is_divisible or len(frame) * len(self._table.columns) <= _TARGET_VALUE_COUNT:
             segment = {
@@ -87,11 +103,11 @@ class Writer:
                 "to": format_time(end),
                 "columns": encode_columns(self._table, frame),
             }
-            body = json.dumps({"segments": [segment]}).encode()
+            body = orjson.dumps({"segments": [segment]})
             if not is_divisible or len(body) <= _TARGET_BODY_BYTES:
-                self._transport.request_json(f"/v1/tables/{quote(self._table.name, safe='')}/segments", body)
+                yield body
                 return
         middle = int(max(times[len(times) // 2], times[0] + 1))
         index = int(np.searchsorted(times, middle))
-        self._send_span(frame.iloc[:index], times[:index], start, middle)
-        self._send_span(frame.iloc[index:], times[index:], middle, end)
+        yield from self._encode_span(frame.iloc[:index], times[:index], start, middle)
+        yield from self._encode_span(frame.iloc[index:], times[index:], middle, end)
