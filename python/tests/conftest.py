@@ -3,9 +3,13 @@
 from collections.abc import Iterator
 
 import pytest
+from astropy.utils import iers
 from local_cluster import LocalCluster, run_cluster
 
 import australis
+
+# Time scales use the bundled leap seconds, without a download.
+iers.conf.auto_download = False
 
 
 @pytest.fixture(scope="session")

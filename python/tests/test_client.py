@@ -49,14 +49,12 @@ def test_every_type_survives_rows_dataframes_and_astropy(client: Client) -> None
     }
     rows = [full_row, dict.fromkeys(full_row) | {"ts": START + SECOND}]
     writer = create_table(client, "typed", columns)
-    client.execute_sql(
-        "CREATE QUERY ages AS SELECT (ts - TIMESTAMP '2027-01-01 01:01:01') DAY TO SECOND(9) AS age FROM typed"
-    )
+    client.execute_sql("CREATE QUERY ages AS SELECT i * INTERVAL '59.5' SECOND AS age FROM typed")
     empty_frame = client.read_dataframe("typed_all")
     writer.send_rows(rows[::-1])
     writer.close_streams()
     assert read_values(client, "typed_all") == rows
-    assert read_values(client, "ages")[0] == {"age": pd.Timedelta(1) - 3661 * SECOND}
+    assert read_values(client, "ages")[0] == {"age": -416.5 * SECOND}
 
     frame = client.read_dataframe("typed_all")
     assert frame.dtypes.equals(empty_frame.dtypes)
@@ -70,6 +68,7 @@ def test_every_type_survives_rows_dataframes_and_astropy(client: Client) -> None
     assert table["s"].tolist() == [full_row["s"], None]
     assert table["ts"].datetime64[0] == np.datetime64("2027-01-01T00:00:00.000000001")
     table_writer = create_table(client, "typed_table", "b BIGINT")
+    table["ts"] = table["ts"].tai
     table_writer.send_rows(table["ts", "b"])
     table_writer.close_streams()
     assert read_values(client, "typed_table_all") == [{"ts": row["ts"], "b": row["b"]} for row in rows]

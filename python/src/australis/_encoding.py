@@ -28,7 +28,7 @@ def convert_to_frame(table: TableDescription, rows: Rows) -> pd.DataFrame:
     if isinstance(rows, pd.DataFrame):
         frame = rows
     elif isinstance(rows, ConvertibleTable):
-        frame = rows.to_pandas()
+        frame = _convert_astropy_table(rows) if hasattr(rows, "itercols") else rows.to_pandas()
     elif isinstance(rows, Mapping):
         raise AustralisError("invalid", "rows is one mapping; pass a list of mappings or a DataFrame")
     else:
@@ -63,6 +63,20 @@ def convert_to_times(values: "pd.Series[Any]") -> "pd.Series[pd.Timestamp]":
 def encode_columns(table: TableDescription, frame: pd.DataFrame) -> JsonObject:
     """Encode a result of `convert_to_frame`. None, NaN, NaT and NA become NULL."""
     return {column.name: _encode_column(column, frame[column.name]) for column in table.columns if column.name in frame}
+
+
+def _convert_astropy_table(table: Any) -> pd.DataFrame:
+    """Repair `Table.to_pandas`, which ignores the scale of a `Time` and rounds masked integers above 2**53."""
+    from astropy.time import Time
+
+    frame: pd.DataFrame = table.to_pandas(index=False)
+    for name, column in table.columns.items():
+        if isinstance(column, Time):
+            frame[name] = pd.Series(np.asarray(column.utc.datetime64)).mask(frame[name].isna())
+        elif isinstance(column, np.ma.MaskedArray) and column.dtype.kind in "iu":
+            values = np.asarray(column, dtype=column.dtype.newbyteorder("="))
+            frame[name] = pd.arrays.IntegerArray(values, np.ma.getmaskarray(column))
+    return frame
 
 
 def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | list[str | None]:
