@@ -33,3 +33,7 @@ Such connections are refused.
 
 A connection that ends in `...,14` may have meant `14.2`, so an unterminated last line is a bad row. After a bad row, the spool of
 standard input is discarded, since corrected input follows. A socket's rows have no other copy, so its spool is kept.
+
+Two losses were found after the first version. A sender that had no header had its rows taken for title lines, while its markers
+committed their spans as empty; now no boundary passes a line that is before the header or inside a quote. And a restarted listener
+truncated the rejects file, which held the only copy of those rows; now it appends.

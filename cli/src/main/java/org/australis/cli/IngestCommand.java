@@ -2,7 +2,9 @@ package org.australis.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,8 +145,12 @@ final class IngestCommand implements Callable<Integer> {
         List<Input> inputs = follow && !paths.contains(InputFiles.STANDARD_INPUT)
                 ? List.of(Input.fromGrowingFile(paths.getFirst()))
                 : InputFiles.createInputs(paths);
+        // A socket or topic does not repeat the rows that earlier runs have rejected.
+        OpenOption[] rejectsOptions = topic != null || listen.address != null
+                ? new OpenOption[] {StandardOpenOption.CREATE, StandardOpenOption.APPEND}
+                : new OpenOption[0];
         try (AustralisClient client = cluster.connect("source");
-                RejectionLog rejections = rejectionOptions.openLog(paths, messages)) {
+                RejectionLog rejections = rejectionOptions.openLog(paths, messages, rejectsOptions)) {
             Ingest ingest = new Ingest(client, table.toLowerCase(Locale.ROOT), options, messages::println);
             requireUsage(
                     !ingest.isReferenceTable() || (options.streams().isEmpty() && !isEndless() && topic == null),

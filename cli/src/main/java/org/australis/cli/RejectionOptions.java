@@ -3,6 +3,7 @@ package org.australis.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import org.australis.connectors.input.RejectionLog;
@@ -22,11 +23,11 @@ final class RejectionOptions {
     @Nullable
     Path path;
 
-    RejectionLog openLog(List<Path> inputFiles, PrintWriter messages) throws IOException {
+    RejectionLog openLog(List<Path> inputFiles, PrintWriter messages, OpenOption... openOptions) throws IOException {
         if (path != null) {
             requireNotAnInput(path, inputFiles);
         }
-        return new RejectionLog(policy, path, messages);
+        return new RejectionLog(policy, path, messages, openOptions);
     }
 
     /** Throws INVALID if writing {@code outputFile} would overwrite an input. */

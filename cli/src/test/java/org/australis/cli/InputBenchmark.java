@@ -34,6 +34,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
 import org.australis.runtime.ClusterDirectory;
+import org.australis.runtime.Directories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,22 +54,27 @@ class InputBenchmark {
     Path directory;
 
     private KafkaBroker broker;
+    private Path clusterDirectory;
 
     @Test
     void measurePaths() throws Exception {
-        runCommand("cluster", "up", "--regions=2", "--nodes-per-region=2");
         try (KafkaBroker started = new KafkaBroker(directory.resolve("kafka"))) {
             broker = started;
             int runCount = 0;
             for (String path : System.getProperty("input.paths", "csv,jsonl,set,parquet,tcp,udp,http,kafka,paced_kafka")
                     .split(",", -1)) {
-                for (String rowCount :
-                        System.getProperty("input.rows", "1000,4000000").split(",", -1)) {
-                    measurePath(path, path + runCount++, Integer.parseInt(rowCount));
+                clusterDirectory = directory.resolve(path + runCount);
+                runCommand("cluster", "up", "--regions=2", "--nodes-per-region=2");
+                try {
+                    for (String rowCount :
+                            System.getProperty("input.rows", "1000,4000000").split(",", -1)) {
+                        measurePath(path, path + runCount++, Integer.parseInt(rowCount));
+                    }
+                } finally {
+                    runCommand("cluster", "down");
+                    Directories.deleteRecursively(clusterDirectory);
                 }
             }
-        } finally {
-            runCommand("cluster", "down");
         }
     }
 
@@ -85,7 +91,8 @@ class InputBenchmark {
                         + "_sum AS SELECT COUNT(*) AS n, SUM(CAST(sky_cell AS BIGINT)) AS total FROM"
                         + " TABLE(TUMBLE(TABLE " + table
                         + ", DESCRIPTOR(ts), INTERVAL '1' HOUR)) GROUP BY window_start, window_end");
-        List<Object> arguments = new ArrayList<>(List.of("ingest", table, "--cluster", directory, "--all-streams"));
+        List<Object> arguments =
+                new ArrayList<>(List.of("ingest", table, "--cluster", clusterDirectory, "--all-streams"));
         arguments.addAll(prepareInput(path, table, rowCount));
         long startNanos = System.nanoTime();
         try (CommandProcess ingest = path.equals("http")
@@ -112,7 +119,6 @@ class InputBenchmark {
                     (System.nanoTime() - sentNanos) / 1e9,
                     cpuTime.toMillis() / 1e3);
         }
-        runCommand("sql", "-e", "DROP QUERY " + table + "_sum PURGE; DROP TABLE " + table);
     }
 
     /** Returns the options of ingest. */
@@ -205,7 +211,7 @@ class InputBenchmark {
 
     /** Each request has the whole of 10 streams, and four are in progress at a time. */
     private void postSegments(String table, int rowCount) throws Exception {
-        ClusterDirectory cluster = new ClusterDirectory(directory);
+        ClusterDirectory cluster = new ClusterDirectory(clusterDirectory);
         URI url = URI.create(cluster.readConfig().nodes().getFirst().url() + "/v1/tables/" + table + "/segments");
         try (HttpClient client =
                 HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
@@ -270,7 +276,7 @@ class InputBenchmark {
     }
 
     private String runCommand(Object... arguments) {
-        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + directory))
+        return CommandResult.runCommand(Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + clusterDirectory))
                         .toArray())
                 .assertSuccess()
                 .output();

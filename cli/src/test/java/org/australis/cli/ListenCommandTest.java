@@ -12,6 +12,7 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.australis.connectors.listen.ListenAddress;
@@ -27,7 +28,7 @@ class ListenCommandTest extends SingleNodeFixture {
     @Test
     void tcpWaitsForTheMarkerOfEachSenderAndSurvivesBadConnections() throws Exception {
         createTable("tcp", 1, 2);
-        Path rejects = directory.resolve("tcp.jsonl");
+        Path rejects = Files.writeString(directory.resolve("tcp.jsonl"), "{}\n");
         try (CommandProcess ingest = startCommand(
                 "ingest",
                 "tcp",
@@ -50,7 +51,7 @@ class ListenCommandTest extends SingleNodeFixture {
             assertThat(readRecordUntil("tcp", 4)).isEqualTo("2,12,10 1,11,30");
             sendText(new Socket(LOOPBACK, port), formatRows("2,1,20"));
             ingest.waitForOutput("the row is late");
-            assertThat(rejects).content().hasLineCount(2).contains("00:00:02,1,20");
+            assertThat(rejects).content().hasLineCount(3).startsWith("{}").contains("00:00:02,1,20");
         }
     }
 

@@ -72,6 +72,19 @@ class LiveInputTest extends SingleNodeFixture {
     }
 
     @Test
+    void aMarkerDoesNotPassLinesThatMayBeRows() {
+        createTable("unresolved", 1);
+        String marker = "#end " + formatTime(4) + "\n";
+        runWithInput(formatTime(1) + ",1,10\n" + marker + formatRows(), "ingest", "unresolved", "--marker=#end")
+                .assertFailure("line 1", "header");
+        runWithInput(formatRows("1,1,\"10") + marker + "\"\n", "ingest", "unresolved", "--marker=#end")
+                .assertFailure("line 2", "no closing quote");
+        runWithInput(formatRows("1,1,10") + marker, "ingest", "unresolved", "--marker=#end")
+                .assertSuccess();
+        assertThat(readRecordUntil("unresolved", 4)).isEqualTo("1,11,10");
+    }
+
+    @Test
     void resumeCountsTheRowsThatItSkips() throws IOException {
         createTable("skipping", 1);
         runCommand("ingest", "skipping", writeFile("1,1,10", "2,1,20")).assertSuccess();

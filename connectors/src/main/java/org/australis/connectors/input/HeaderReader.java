@@ -137,7 +137,7 @@ final class HeaderReader {
         return best != null && best.missingColumns().isEmpty() ? best.format() : null;
     }
 
-    private AustralisException createMissingHeaderError() {
+    AustralisException createMissingHeaderError() {
         if (closestCandidate != null) {
             return input.createError(
                     closestCandidate.lineNumber(),

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.core.AustralisException;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts one input into chunks of records, and hands out the task that converts each. */
@@ -14,7 +15,9 @@ final class RecordReader {
 
     private final Input input;
     private final InputContext context;
+    private final HeaderReader header;
     private @Nullable RecordConverter converter;
+    private @Nullable TextRecord openQuoteLine;
     private List<TextRecord> records = new ArrayList<>();
     private int characterCount;
 
@@ -30,13 +33,20 @@ final class RecordReader {
                 return in.read(buffer, offset, length);
             }
             endChunk();
-            return context.activity().waitForInput(() -> in.read(buffer, offset, length));
+            return hasUnresolvedLines()
+                    ? in.read(buffer, offset, length)
+                    : context.activity().waitForInput(() -> in.read(buffer, offset, length));
         }
     }
 
     RecordReader(Input input, InputContext context) {
         this.input = input;
         this.context = context;
+        header = new HeaderReader(
+                input,
+                context.rules().table(),
+                context.rules().layout(),
+                rejection -> context.tasks().accept(() -> RowChunk.createRejected(rejection)));
     }
 
     /** Reads to the end of the input. */
@@ -44,14 +54,13 @@ final class RecordReader {
         ConversionRules rules = context.rules();
         MarkerConverter markers = new MarkerConverter(input, rules);
         LineReader lines = new LineReader(input, new IdleReportingStream(stream), markers, marker -> {
+            if (hasUnresolvedLines()) {
+                throw openQuoteLine != null ? createQuoteError(openQuoteLine) : header.createMissingHeaderError();
+            }
             endChunk();
             context.tasks().accept(() -> markers.convertMarker(marker));
         });
-        HeaderReader header = new HeaderReader(
-                input,
-                rules.table(),
-                rules.layout(),
-                rejection -> context.tasks().accept(() -> RowChunk.createRejected(rejection)));
+
         RecordFormat format = header.readFormat(lines);
         if (format == null) {
             return;
@@ -72,6 +81,16 @@ final class RecordReader {
         }
     }
 
+    /** Lines before a header, or within a quoted field, may turn out to be rows, so no boundary may pass them. */
+    private boolean hasUnresolvedLines() {
+        return openQuoteLine != null
+                || (converter == null && !header.getTitleLines().isEmpty());
+    }
+
+    private AustralisException createQuoteError(TextRecord first) {
+        return input.createError(first.lineNumber(), "a quoted field has no closing quote");
+    }
+
     /** Hands out the blocks of plain lines, and returns the line after them. */
     private @Nullable TextRecord readLineAfterBlocks(
             LineReader lines, RecordFormat format, RecordConverter blockConverter) throws IOException {
@@ -85,16 +104,18 @@ final class RecordReader {
 
     /** An unclosed quote fails the whole input, since the records after it cannot be told apart. */
     private TextRecord readQuotedLines(TextRecord first, LineReader lines) throws IOException {
+        openQuoteLine = first;
         StringBuilder text = new StringBuilder(first.text());
         boolean validUtf8 = first.validUtf8();
         for (TextRecord line; text.length() <= LineReader.MAX_RECORD_BYTES && (line = lines.readLine()) != null; ) {
             text.append('\n').append(line.text());
             validUtf8 &= line.validUtf8();
             if (Delimiter.hasOddQuoteCount(line.text())) {
+                openQuoteLine = null;
                 return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
             }
         }
-        throw input.createError(first.lineNumber(), "a quoted field has no closing quote");
+        throw createQuoteError(first);
     }
 
     private void addRecord(TextRecord source) {

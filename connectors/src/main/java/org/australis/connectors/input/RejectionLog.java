@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
@@ -28,11 +29,13 @@ public final class RejectionLog implements Closeable {
     private final PrintWriter messages;
     private long count;
 
-    public RejectionLog(ErrorPolicy policy, @Nullable Path path, PrintWriter messages) throws IOException {
+    /** By default, {@code openOptions} replace an existing file. */
+    public RejectionLog(ErrorPolicy policy, @Nullable Path path, PrintWriter messages, OpenOption... openOptions)
+            throws IOException {
         this.policy = policy;
         this.path = path;
         this.messages = messages;
-        file = path == null ? OutputStream.nullOutputStream() : Files.newOutputStream(path);
+        file = path == null ? OutputStream.nullOutputStream() : Files.newOutputStream(path, openOptions);
     }
 
     /** Throws INVALID under {@link ErrorPolicy#FAIL}. The file is unbuffered, so a killed process leaves it complete. */

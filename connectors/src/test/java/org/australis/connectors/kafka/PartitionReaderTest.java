@@ -1,0 +1,120 @@
+package org.australis.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.australis.connectors.ingest.BoundaryOptions;
+import org.australis.connectors.input.InputLayout;
+import org.australis.connectors.input.MessageConverter;
+import org.australis.connectors.input.StreamAssigner;
+import org.australis.core.batch.Batch;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.StatementParser;
+import org.junit.jupiter.api.Test;
+
+/** Restarts a partition from its checkpoints, with other fetch sizes each time. */
+class PartitionReaderTest {
+    private static final TableDefinition TABLE = ((Statement.CreateTable)
+                    StatementParser.parseScript("CREATE TABLE t (ts TIMESTAMP(3), n INT) WITH (marker = '#end')")
+                            .getFirst())
+            .definition();
+    private static final InputLayout LAYOUT = InputLayout.fromOptions(TABLE, Map.of());
+    private static final int RECORD_COUNT = 300;
+
+    /** The row numbers that a run has accepted, with their times, and the checkpoint of its last acknowledgement. */
+    private record Run(Map<Integer, Long> timesByRow, PartitionCheckpoint checkpoint) {}
+
+    @Test
+    void everyRowIsAcknowledgedOnceOrRejectedAsInARunWithoutCrashes() {
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            List<ConsumerRecord<byte[], byte[]>> records = createRecords(random);
+            PartitionCheckpoint checkpoint = PartitionCheckpoint.createAt(0);
+            Set<Long> expectedLateOffsets = new HashSet<>();
+            Set<Integer> expectedRows = readRecords(records, checkpoint, random, expectedLateOffsets)
+                    .timesByRow()
+                    .keySet();
+            Set<Long> lateOffsets = new HashSet<>();
+            List<Integer> acknowledgedRows = new ArrayList<>();
+            for (int crash = 1; crash <= 6; crash++) {
+                Run run = readRecords(
+                        records.subList(0, random.nextInt(crash * RECORD_COUNT / 6)), checkpoint, random, lateOffsets);
+                assertThat(run.timesByRow().keySet()).as("seed %s", seed).allMatch(expectedRows::contains);
+                run.timesByRow()
+                        .values()
+                        .removeIf(time -> time >= run.checkpoint().acknowledgedTime());
+                acknowledgedRows.addAll(run.timesByRow().keySet());
+                checkpoint = PartitionCheckpoint.decodeOffset(run.checkpoint().encodeOffset());
+            }
+            acknowledgedRows.addAll(readRecords(records, checkpoint, random, lateOffsets)
+                    .timesByRow()
+                    .keySet());
+            assertThat(acknowledgedRows.stream().sorted().toList())
+                    .as("seed %s", seed)
+                    .isEqualTo(List.copyOf(expectedRows));
+            assertThat(lateOffsets).as("seed %s", seed).isNotEmpty().isEqualTo(expectedLateOffsets);
+        }
+    }
+
+    private static Run readRecords(
+            List<ConsumerRecord<byte[], byte[]>> records,
+            PartitionCheckpoint start,
+            Random random,
+            Set<Long> lateOffsets) {
+        Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+        PartitionCursor cursor = new PartitionCursor(
+                new BoundaryOptions(Duration.ofSeconds(10), null, 1).createFilter(TABLE, LAYOUT), start);
+        PartitionReader reader = new PartitionReader(
+                cursor,
+                MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))
+                        .apply(0),
+                Long.MAX_VALUE,
+                chunks);
+        records.stream()
+                .filter(record -> record.offset() >= start.position().offset())
+                .gather(Gatherers.windowFixed(random.nextInt(1, 12)))
+                .forEach(reader::submitRecords);
+        Map<Integer, Long> timesByRow = new TreeMap<>();
+        for (PartitionReader.PendingChunk chunk : chunks) {
+            Batch rows = chunk.takeRows(rejection -> lateOffsets.add(rejection.line()));
+            IntStream.range(0, rows.rowCount()).forEach(row -> timesByRow.put(rows.getInts(1)[row], rows.times()[row]));
+        }
+        return new Run(
+                timesByRow,
+                cursor.createCheckpoint(
+                        Timestamps.subtract(cursor.getBoundary(), random.nextInt(5) * Timestamps.SECOND)));
+    }
+
+    /** Offsets have gaps, and some rows are behind a marker or beyond the disorder limit. */
+    private static List<ConsumerRecord<byte[], byte[]>> createRecords(Random random) {
+        return IntStream.range(0, RECORD_COUNT)
+                .mapToObj(index -> {
+                    Instant time = Instant.ofEpochSecond(index - random.nextInt(16));
+                    String value =
+                            random.nextInt(30) == 0 ? "#end " + time : "{\"ts\":\"" + time + "\",\"n\":" + index + "}";
+                    return new ConsumerRecord<>(
+                            "t",
+                            0,
+                            2L * index + random.nextInt(2),
+                            new byte[0],
+                            value.getBytes(StandardCharsets.UTF_8));
+                })
+                .toList();
+    }
+}
