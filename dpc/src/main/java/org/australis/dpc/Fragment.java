@@ -320,7 +320,7 @@ public final class Fragment {
         long knownNanos = originNanos == OriginTimeline.NO_ORIGIN
                 ? INITIAL_HISTORY_NANOS
                 : environment.clock().monotonicNanos() - originNanos;
-        return Timestamps.subtract(liveStart, Math.max(0, INITIAL_HISTORY_NANOS - knownNanos));
+        return program.extendBackward(liveStart, Math.max(0, INITIAL_HISTORY_NANOS - knownNanos), union.getInput());
     }
 
     private void stepStableLane() {

@@ -23,6 +23,11 @@ public interface FragmentInput {
 
     List<? extends Channel> getChannels();
 
+    /** Returns the time before which {@link #read} fails. */
+    default long getRetainedFrom() {
+        return Timestamps.BEGINNING;
+    }
+
     /** Returns a time beyond which no output may be stable yet, whatever the channels' frontiers. */
     default long getStableLimit() {
         return Timestamps.END;

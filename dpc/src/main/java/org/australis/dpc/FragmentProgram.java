@@ -12,6 +12,14 @@ import org.australis.protocol.feed.MissingInput;
  * @param identity names this fragment in output that is tentative only because its stable lane is behind
  */
 public record FragmentProgram(PipelineFactory factory, long start, long lookback, MissingInput identity) {
+    /** Returns a time up to {@code duration} before {@code outputFrom} whose output the retained input suffices for. */
+    public long extendBackward(long outputFrom, long duration, FragmentInput input) {
+        long earliest = input.getRetainedFrom() == Timestamps.BEGINNING
+                ? start
+                : Math.max(start, Timestamps.add(input.getRetainedFrom(), lookback));
+        return Math.min(outputFrom, Math.max(earliest, Timestamps.subtract(outputFrom, duration)));
+    }
+
     /** Returns the time from which an empty pipeline must read in order to be right from {@code outputFrom} on. */
     public long findWarmUpStart(long outputFrom) {
         return Math.max(start, Timestamps.subtract(outputFrom, lookback));

@@ -6,7 +6,6 @@ import java.util.TreeMap;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.session.BridgeOffer;
 import org.australis.protocol.session.Messenger;
-import org.australis.protocol.session.TrafficClass;
 
 /** A subscriber may be the only process that reaches both sides of a split. Its offers let a replica get both sides' input. */
 final class BridgeOffers {
@@ -20,9 +19,8 @@ final class BridgeOffers {
     void updateOffers(AdminMethods.QueryDescription query) {
         closeOffersExcept(query.bridgedNodes());
         for (String node : query.bridgedNodes()) {
-            // A LIVE connection costs more heartbeats, so it is used only where one exists anyway.
-            TrafficClass trafficClass = query.outputNodes().contains(node) ? TrafficClass.LIVE : TrafficClass.CONTROL;
-            offersByNode.computeIfAbsent(node, _ -> new BridgeOffer(messenger, node, trafficClass));
+
+            offersByNode.computeIfAbsent(node, _ -> new BridgeOffer(messenger, node));
         }
     }
 

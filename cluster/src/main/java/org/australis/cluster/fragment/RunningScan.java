@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.dpc.Bucket;
 import org.australis.dpc.Fragment;
 import org.australis.dpc.FragmentInput;
@@ -23,6 +24,9 @@ import org.slf4j.LoggerFactory;
  */
 final class RunningScan implements FeedProvider, Fragment.Output {
     private static final Logger LOG = LoggerFactory.getLogger(RunningScan.class);
+
+    /** The consumers that fail over after the first may be this far behind it. */
+    private static final long CONSUMER_SKEW_NANOS = 500 * Timestamps.MILLISECOND;
 
     private final Scheduler scheduler;
     private final RecomputationQueue recomputations;
@@ -51,7 +55,8 @@ final class RunningScan implements FeedProvider, Fragment.Output {
         long stableFrontier = input.getChannels().stream()
                 .mapToLong(FragmentInput.Channel::getStableFrontier)
                 .reduce(input.getStableLimit(), Math::min);
-        long outputFrom = Math.max(program.start(), Math.min(consumerFrontier, stableFrontier));
+        long outputFrom = program.extendBackward(
+                Math.max(program.start(), Math.min(consumerFrontier, stableFrontier)), CONSUMER_SKEW_NANOS, input);
         for (int output = 0; output < query.countOutputs(step); output++) {
             broadcasters.add(new LiveBroadcaster(endpoint, outputFrom));
         }

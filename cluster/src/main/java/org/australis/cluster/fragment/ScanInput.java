@@ -100,7 +100,8 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         return union;
     }
 
-    long getRetainedFrom() {
+    @Override
+    public long getRetainedFrom() {
         return view.getRetainedFrom();
     }
 

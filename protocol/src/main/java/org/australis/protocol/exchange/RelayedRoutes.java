@@ -89,7 +89,10 @@ final class RelayedRoutes {
                 // If it fails, the search begins again.
                 lastUnneededNanos = now;
             }
-            if (route.relayNames.stream().noneMatch(endpoint.messenger()::isResponsive)) {
+            boolean answers = route.region.equals(Messenger.CLIENT_BRIDGES)
+                    ? endpoint.messenger().getLastBridgeOfferNanos() > now - INITIAL_SEARCH_NANOS
+                    : route.relayNames.stream().anyMatch(endpoint.messenger()::isResponsive);
+            if (!answers) {
                 route.lastSilenceNanos = now;
             }
             setOpen(

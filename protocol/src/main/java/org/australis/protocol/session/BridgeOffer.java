@@ -10,9 +10,9 @@ public final class BridgeOffer implements SessionHandler {
     private final Session session;
     private final Map<Long, Session> targetSessions = new LinkedHashMap<>();
 
-    public BridgeOffer(Messenger messenger, String nodeName, TrafficClass trafficClass) {
+    public BridgeOffer(Messenger messenger, String nodeName) {
         this.messenger = messenger;
-        session = messenger.connect(nodeName, Service.BRIDGE_OFFER, trafficClass, this);
+        session = messenger.connect(nodeName, Service.BRIDGE_OFFER, TrafficClass.LIVE, this);
     }
 
     public void close() {

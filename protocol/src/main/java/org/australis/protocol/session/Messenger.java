@@ -16,6 +16,9 @@ public interface Messenger {
     /** Returns a LIVE session like {@link #connect} that always passes through a node of {@code relayRegion}. */
     Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler);
 
+    /** Returns when a client last began to offer a bridge, on the monotonic clock. */
+    long getLastBridgeOfferNanos();
+
     /** Accepts sessions of a service. An accepted session is open when {@code acceptor} gets it. */
     void listen(Service service, Function<Session, SessionHandler> acceptor);
 

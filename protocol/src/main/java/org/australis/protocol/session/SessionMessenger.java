@@ -51,6 +51,7 @@ public final class SessionMessenger implements Messenger {
     private Scheduler.@Nullable Timer tickTimer;
     private int ticksPerRun;
     private @Nullable Bridges bridges;
+    private long lastBridgeOfferNanos = Long.MIN_VALUE;
     private Handshake.PeerKind peerKind = Handshake.PeerKind.CLIENT;
 
     /** See {@code Endpoints.create} for the parameters. */
@@ -76,9 +77,17 @@ public final class SessionMessenger implements Messenger {
     public void enableBridges(String secret) {
         Bridges enabled =
                 new Bridges(new SealedConnection.Identity(name, secret, environment.random()), this::acceptConnection);
-        listen(Service.BRIDGE_OFFER, enabled::acceptOffer);
+        listen(Service.BRIDGE_OFFER, session -> {
+            lastBridgeOfferNanos = getClock().monotonicNanos();
+            return enabled.acceptOffer(session);
+        });
         listen(Service.BRIDGED_CONNECTION, enabled::acceptConnection);
         bridges = enabled;
+    }
+
+    @Override
+    public long getLastBridgeOfferNanos() {
+        return lastBridgeOfferNanos;
     }
 
     Bridges getBridges() {

@@ -62,7 +62,9 @@ final class Freshness implements Invariant {
             long deadline =
                     InputData.getTickStart(sendTick) + subscriber.getQuery().maxDelayNanos();
             long arrivalTime = arrivalTimes.getOrDefault(row, Timestamps.END);
-            if (arrivalTime > deadline && deadline < subscriber.getDropTime()) {
+            if (arrivalTime > deadline
+                    && deadline < subscriber.getDropTime()
+                    && !dependsOnBacklog(history, subscriber, row)) {
                 return Optional.of("row " + row + " was due at " + Row.formatTime(deadline)
                         + (arrivalTime == Timestamps.END
                                 ? " and never arrived"
@@ -73,6 +75,20 @@ final class Freshness implements Invariant {
             }
         }
         return Optional.empty();
+    }
+
+    /** Returns whether a row needs overdue input that reached only replicas which have since failed. To the others it is backlog. */
+    private static boolean dependsOnBacklog(History history, SubscriberHistory subscriber, Row row) {
+        Reachability reachability = new Reachability(history, subscriber);
+        Reachability surviving = reachability.restrictToSurvivingReplicas(InputData.getTick(row.time()));
+        int overdueTick = InputData.getTick(row.time() - subscriber.getQuery().maxDelayNanos());
+        return !history.reference()
+                .computeResult(
+                        subscriber.getQuery().template(),
+                        subscriber.getQueryStart(),
+                        (site, tick) -> !history.isSending(site, tick)
+                                || (tick < overdueTick ? surviving : reachability).isReachable(site, tick))
+                .contains(row);
     }
 
     static List<Row> listRequiredRows(History history, SubscriberHistory subscriber) {

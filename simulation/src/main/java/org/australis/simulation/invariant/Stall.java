@@ -76,9 +76,14 @@ final class Stall implements Invariant {
                             history, entry.getKey(), entry.getValue(), subscriber, query, formerReplicas)
                     .findStageSupply(query.stages().size() - 1);
             lastAnyTime = supply.any() ? now : lastAnyTime;
-            // A restarted process is active from the second sample after its start, so this looks one sample ahead.
+            // A restarted process is active from the second sample after its start, so this looks ahead.
             ClusterSample nextSample = history.samples().getOrDefault(entry.getKey() + 1, entry.getValue());
             if (!entry.getValue().activeProcesses().containsAll(nextSample.activeProcesses())
+                    || !nextSample
+                            .activeProcesses()
+                            .containsAll(history.samples()
+                                    .getOrDefault(entry.getKey() + 2, nextSample)
+                                    .activeProcesses())
                     || (!nextSample.equals(entry.getValue())
                             && !nextSample
                                     .blockedLinks()
