@@ -48,6 +48,7 @@ The second row is one change of interface, and its parts were not measured separ
 | | C | 45, 52 | 44, 50 |
 | A join chunk is sorted by a counting sort on time, then by insertion | C | 44, 50 | 37, 44 |
 | Sessions close in one walk over their links | q11 | 207 | 181 |
+| Sessions are aggregated as their rows arrive (see below) | q11 | 186 | 79, 106 |
 | Strings are decoded with `Arrays.copyOfRange`, which skips the zeroing | q8 | 158, 166, 217 | 137, 149, 158 |
 | | q2 | 15.8, 16.1, 16.2 | 16.8, 17.5, 17.7 |
 
@@ -63,6 +64,15 @@ All 200 queries, before and after everything:
 Live input gains little, and within the noise: its batches are small, and each finds its query's objects and tables out of the
 cache. It also pays in memory. The peak state of one region's scans rose from 11 to 16 MiB, because the buffer for deferred rows
 is now kept and reused.
+
+## Sessions
+
+Small changes left q11 level with Jet: every row was kept, linked, and fetched from memory again 10 s later, and each distinct
+`window_end` got a table of its own. The obstacle to aggregating at once was that accumulators can export only all their groups.
+But a session that closes has had no row for a whole gap. So one export per gap holds the final state of every session that closes
+before the next, and rebuilding the table from that export also frees the closed ones. `SessionAggregateOperator` does this with the
+existing accumulators, and allocates 145 instead of 442 bytes per tuple, of which decoding takes 109. It applies if the aggregates
+read plain columns and each session is one group. Other queries still keep their rows.
 
 ## What failed
 
@@ -105,6 +115,6 @@ Not tried, in order of the expected gain:
 ## Allocation
 
 Filters, projections, window aggregates and top-N allocate per batch and per group, and `SteadyStateAllocationTest` checks that
-they allocate nothing per input row. Decoding allocates the columns of each batch. Joins, sessions and `OVER` allocate for each
-row that they retain, because a fork shares those rows as immutable batches. So does every emitted row, and every selected or
+they allocate nothing per input row. Decoding allocates the columns of each batch. Joins, sessions and `OVER` allocate arrays in
+proportion to their input, mostly because a fork shares their rows as immutable batches. So does every emitted row, and every selected or
 computed string. None of these creates an object per row.

@@ -74,6 +74,9 @@ through the general path as a whole, so every error message is produced in one c
 | 5 decimal places | 0.75 (0.71-0.93) | 1.63 (1.41-1.63) | 1.51, 1.54 |
 | Up to 17 digits | 0.34 (0.31-0.37) | 0.79 (0.75-0.96) | 1.46, 1.29 |
 
+A repeat gave only 0.49 of DuckDB for long doubles. Dividing whenever the digits fit 53 bits, and not validating the others a second
+time, raised that to 0.74.
+
 ## Start-up of `run`
 
 On the MeerTRAP example, the main thread spent 31% of its time on picocli's models of all commands, 35% on parsing and planning, and
