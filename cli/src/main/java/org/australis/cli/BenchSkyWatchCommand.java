@@ -38,7 +38,8 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
     @Option(
             names = "--scenario",
             paramLabel = "NAME",
-            description = "healthy (the default), lossy, crashes, restarts, region-split, half-split, storm or uplink.")
+            description =
+                    "healthy (the default), lossy, crashes, restarts, rolling-restart, region-split, half-split, storm or uplink.")
     String scenarioName = "healthy";
 
     @Mixin

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.client.AustralisClient;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.cluster.NodeOperations;
 import org.australis.lab.wan.WanCommand;
 import org.australis.lab.wan.WanProfile;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -19,6 +22,8 @@ import picocli.CommandLine.Spec;
 /** {@code australis cluster}: a cluster of processes on this machine, and its faults. */
 @Command(name = "cluster", description = "Start, stop and disturb a cluster of processes on this machine.")
 final class ClusterCommand {
+    private static final Duration ROLLING_STEP_TIMEOUT = Duration.ofMinutes(10);
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -162,9 +167,33 @@ final class ClusterCommand {
 
     @Command(name = "restart", description = "Kill nodes if they run, start them, and return when they listen.")
     void restartNodes(
-            @Mixin NodeSelection nodes,
-            @Option(names = "--empty-disk", description = "Delete their data first.") boolean emptyDisk)
+            @Mixin ClusterOptions clusterOptions,
+            @Parameters(paramLabel = "NODE", arity = "0..*", description = "Nodes such as r01-n01.") @Nullable
+                    List<String> names,
+            @Option(names = "--empty-disk", description = "Delete their data first.") boolean emptyDisk,
+            @Option(
+                            names = "--rolling",
+                            description =
+                                    "Restart one node at a time, each when it is safe to stop. Default: all nodes.")
+                    boolean rolling)
             throws IOException {
+        NodeSelection nodes = new NodeSelection();
+        nodes.path = clusterOptions.path;
+        nodes.names = names == null ? List.of() : names;
+        if (rolling ? emptyDisk : nodes.names.isEmpty()) {
+            throw new CommandLine.ParameterException(
+                    spec.commandLine().getSubcommands().get("restart"),
+                    rolling ? "--rolling cannot be combined with --empty-disk" : "Missing required parameter: 'NODE'");
+        }
+        if (rolling) {
+            LocalCluster cluster = nodes.openCluster();
+            try (AustralisClient client = AustralisClient.connect(
+                    cluster.getDirectory(), cluster.getConfig().listRegions().getFirst())) {
+                new NodeOperations(client, ROLLING_STEP_TIMEOUT, this::printProgress)
+                        .restartNodes(cluster, nodes.names);
+            }
+            return;
+        }
         killNodes(nodes, emptyDisk);
         LocalCluster cluster = nodes.openCluster();
         for (String name : nodes.names) {

@@ -5,9 +5,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.lab.wan.WanProfile;
+import org.australis.protocol.admin.NodeMethods;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.DeploymentWriter;
 import org.australis.runtime.Inventory;
@@ -54,6 +56,11 @@ final class InitCommand implements Callable<Integer> {
             description = "Apply --inventory to an existing directory and renew the node certificates.")
     boolean update;
 
+    @Option(
+            names = "--force",
+            description = "With --update, omit nodes without asking the cluster whether they are removed.")
+    boolean force;
+
     @Override
     public Integer call() throws IOException {
         ClusterDirectory directory = cluster.getDirectory();
@@ -92,14 +99,36 @@ final class InitCommand implements Callable<Integer> {
         }
     }
 
+    /** No node can run with a configuration that lacks a node to which the catalog assigns replicas. */
+    private void requireOmittedNodesRemoved(ClusterConfig nextConfig) {
+        ClientOptions clientOptions = new ClientOptions();
+        clientOptions.path = cluster.path;
+        try (AustralisClient client = clientOptions.connect("client")) {
+            for (NodeMethods.NodeDescription node : client.listNodes()) {
+                if (!nextConfig.hasNode(node.name()) && node.state() != NodeMethods.NodeState.REMOVED) {
+                    throw new AustralisException(
+                            AustralisException.Code.CONFLICT,
+                            "the inventory omits node " + node.name()
+                                    + "; run 'nodes drain' and 'nodes remove' for it first");
+                }
+            }
+        }
+    }
+
     private void createDeployment(ClusterDirectory directory, Path inventory) throws IOException {
         for (String option : List.of("--regions", "--nodes-per-region", "--first-port")) {
             if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
                 throw AustralisException.invalid(option + " cannot be combined with --inventory");
             }
         }
-        directory.write(
-                Inventory.readConfig(inventory, update ? directory.readConfig().catalogVoters() : List.of()));
+        ClusterConfig config =
+                Inventory.readConfig(inventory, update ? directory.readConfig().catalogVoters() : List.of());
+        if (update
+                && !force
+                && !directory.readConfig().nodes().stream().allMatch(node -> config.hasNode(node.name()))) {
+            requireOmittedNodesRemoved(config);
+        }
+        directory.write(config);
         Path root = DeploymentWriter.writeDirectories(directory);
         spec.commandLine()
                 .getErr()

@@ -26,6 +26,7 @@ public final class Main {
             TokenCommand.class,
             InitCommand.class,
             NodeCommand.class,
+            NodesCommand.class,
             AotCacheCommand.class,
             DemoCommand.class,
             ClusterCommand.class,

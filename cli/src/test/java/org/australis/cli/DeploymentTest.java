@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -15,8 +16,10 @@ import org.australis.client.AustralisClient;
 import org.australis.core.config.ClusterConfig;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.cluster.Polling;
 import org.australis.lab.wan.WanCommand;
 import org.australis.lab.wan.WanProfile;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.security.SecretFiles;
 import org.australis.server.NodeServer;
@@ -100,6 +103,41 @@ class DeploymentTest {
                 .assertSuccess();
         try (var _ = startNode(root, "a")) {
             runCommand(root, "token revoke operator").assertSuccess();
+        }
+    }
+
+    @Test
+    void nodeIsAddedByAnUpdateAndOmittedOnlyAfterItsRemoval() throws IOException {
+        Path root = initializeDeployment();
+        Path inventory = path.resolve("inventory.yaml");
+        Path largerInventory = Files.writeString(
+                path.resolve("larger.yaml"),
+                Files.readString(inventory)
+                        + "- {name: c, region: east, host: 127.0.0.1, port: %d, http_port: %d}\n"
+                                .formatted(LoopbackPorts.findFreePorts(2).toArray()));
+        runCommand(root, "init --update --inventory", largerInventory).assertSuccess();
+
+        try (var _ = startNode(root, "a");
+                var _ = startNode(root, "b");
+                var _ = startNode(root, "c");
+                AustralisClient client = AustralisClient.connect(new ClusterDirectory(root), "west")) {
+            Polling.waitUntil(
+                    () -> client.getStatus().nodes().stream()
+                                    .filter(ClusterStatus.NodeStatus::ready)
+                                    .count()
+                            == 3,
+                    Duration.ofMinutes(2),
+                    () -> "a node is not ready");
+            runCommand(root, "nodes check c").assertSuccess();
+            runCommand(root, "nodes check a").assertFailure("0 of 1 voters");
+            runCommand(root, "nodes drain b").assertFailure("last active node of region west");
+            runCommand(root, "init --update --inventory", inventory).assertFailure("omits node c");
+            runCommand(root, "nodes drain c").assertSuccess();
+            runCommand(root, "nodes remove c").assertSuccess();
+
+            assertThat(runCommand(root, "nodes list").assertSuccess().output())
+                    .containsIgnoringWhitespaces("c east removed no 0");
+            runCommand(root, "init --update --inventory", inventory).assertSuccess();
         }
     }
 

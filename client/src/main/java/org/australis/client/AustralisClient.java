@@ -18,6 +18,7 @@ import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
@@ -88,6 +89,20 @@ public final class AustralisClient implements AutoCloseable {
     /** Returns the status of one query, or of the whole cluster if {@code query} is empty. */
     public ClusterStatus getStatus(String query) {
         return loop.call(() -> admin.getStatus(query));
+    }
+
+    /** Returns the reasons why {@code nodes} must not be stopped together now, or none if that is safe. */
+    public List<String> checkStop(List<String> nodes) {
+        return loop.call(() -> admin.checkStop(nodes)).reasons();
+    }
+
+    public List<NodeMethods.NodeDescription> listNodes() {
+        return loop.call(admin::listNodes).nodes();
+    }
+
+    /** Drains, reactivates or removes a node. The replicas of a draining node move in the background. */
+    public void setNodeState(String node, NodeMethods.NodeState state) {
+        loop.call(() -> admin.setNodeState(node, state));
     }
 
     public TableDescription describeTable(String table) {

@@ -6,12 +6,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.australis.cluster.admin.AdminService;
 import org.australis.cluster.admin.StatusService;
+import org.australis.cluster.admin.VersionCleaner;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.catalog.raft.CatalogVoter;
 import org.australis.cluster.fragment.FragmentHost;
 import org.australis.cluster.ingest.IngestService;
 import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.operations.NodeService;
+import org.australis.cluster.operations.ReplicaReport;
 import org.australis.cluster.placement.LatencyMonitor;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.cluster.placement.ReplicaReplacer;
@@ -53,9 +56,12 @@ public final class ClusterNode {
 
     /** Recovers the rest of the node's state and starts serving. Call it once. */
     public void start() {
-        if (endpoint.config().catalogVoters().contains(endpoint.name())) {
-            new CatalogVoter(endpoint).start();
+        CatalogVoter voter =
+                endpoint.config().catalogVoters().contains(endpoint.name()) ? new CatalogVoter(endpoint) : null;
+        if (voter != null) {
+            voter.start();
         }
+        new NodeService(endpoint, catalog, () -> createReplicaReport(voter != null && voter.isVoting())).start();
         new TokenService(endpoint, catalog).start();
         catalog.start(this::listVotersByDistance);
         ingest.start();
@@ -65,6 +71,9 @@ public final class ClusterNode {
         StatusService status = new StatusService(endpoint, catalog, streams, fragments::listStatuses, heapUsedBytes);
         status.start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
+        if (voter != null) {
+            new VersionCleaner(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
+        }
         new LatencyMonitor(endpoint, catalog).start();
     }
 
@@ -85,6 +94,11 @@ public final class ClusterNode {
     /** Returns the status of the replicas on this node. */
     public List<ClusterStatus.FragmentStatus> listFragmentStatuses() {
         return fragments.listStatuses();
+    }
+
+    private ReplicaReport createReplicaReport(boolean isVoting) {
+        return new ReplicaReport(
+                isVoting && catalog.isAvailable(), ingest.listCurrentPartitions(), fragments.listStatuses());
     }
 
     private List<String> listVotersByDistance() {

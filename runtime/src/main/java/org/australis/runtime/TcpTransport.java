@@ -10,6 +10,10 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.proxy.Socks5ProxyHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.sql.Connection;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,9 +21,13 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Transport;
 import org.australis.runtime.security.TlsContext;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The transport over TCP or TLS, directly or through the SOCKS5 port of the caller's region. */
 final class TcpTransport implements Transport {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TcpTransport.class);
+
     /** Together these bound the bytes that one poll reads from one connection. */
     private static final int MAX_READ_BYTES = 64 << 10;
 
@@ -28,6 +36,7 @@ final class TcpTransport implements Transport {
     private static final int MAX_INBOUND_CONNECTION_COUNT = 8192;
 
     private final HostResolver resolver = new HostResolver();
+    private final Set<String> unknownNodes = new HashSet<>();
     private final NettyEventLoop loop;
     private final ClusterConfig config;
     private final Identity identity;
@@ -51,9 +60,19 @@ final class TcpTransport implements Transport {
     @Override
     @SuppressWarnings("FutureReturnValueIgnored") // The callback handles a failed lookup.
     public Connection connect(String nodeName, Handler handler) {
-        ClusterConfig.Node node = config.getNode(nodeName);
         TcpConnection connection = new TcpConnection(loop);
         connection.setHandler(handler);
+        if (!config.hasNode(nodeName)) {
+            // The catalog can name a node that was added after this process read its configuration.
+            if (unknownNodes.add(nodeName)) {
+                LOGGER.warn(
+                        "cluster.yaml has no node {}, so it is reachable only through a relay; update the file and restart",
+                        nodeName);
+            }
+            connection.reportFailure(new UnknownHostException("cluster.yaml has no node " + nodeName));
+            return connection;
+        }
+        ClusterConfig.Node node = config.getNode(nodeName);
         CompletableFuture<InetAddress> lookup = resolver.resolveHost(node.host());
         Runnable continuation = () -> {
             if (lookup.isCompletedExceptionally()) {

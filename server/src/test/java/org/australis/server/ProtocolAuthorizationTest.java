@@ -38,27 +38,21 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A method or service that the tables of this test do not list is expected to refuse every token. */
 class ProtocolAuthorizationTest extends AuthorizationFixture {
-    private static final Map<String, String> ROLES_BY_METHOD = Map.of(
-            "ping",
-            "admin read ingest",
-            "get_status",
-            "admin read ingest",
-            "describe_query",
-            "admin read",
-            "describe_table",
-            "admin ingest",
-            "execute_sql",
-            "admin",
-            "get_script_outcome",
-            "admin",
-            "load_reference_table",
-            "admin",
-            "create_token",
-            "admin",
-            "list_tokens",
-            "admin",
-            "revoke_token",
-            "admin");
+    private static final Map<String, String> ROLES_BY_METHOD = Map.ofEntries(
+            Map.entry("ping", "admin read ingest"),
+            Map.entry("get_status", "admin read ingest"),
+            Map.entry("describe_query", "admin read"),
+            Map.entry("describe_table", "admin ingest"),
+            Map.entry("execute_sql", "admin"),
+            Map.entry("get_script_outcome", "admin"),
+            Map.entry("load_reference_table", "admin"),
+            Map.entry("create_token", "admin"),
+            Map.entry("list_tokens", "admin"),
+            Map.entry("revoke_token", "admin"),
+            Map.entry("check_node_stop", "admin read ingest"),
+            Map.entry("describe_versions", "admin read"),
+            Map.entry("list_nodes", "admin read ingest"),
+            Map.entry("set_node_state", "admin"));
     private static final Map<Service, String> ROLES_BY_SERVICE = Map.of(
             Service.RPC,
             "admin read ingest",

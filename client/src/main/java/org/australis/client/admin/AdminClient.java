@@ -21,6 +21,7 @@ import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.admin.HedgedCall;
+import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.admin.RemoteScript;
 import org.australis.protocol.admin.TokenMethods;
 import org.australis.protocol.rpc.RpcMethod;
@@ -65,6 +66,10 @@ public final class AdminClient {
         return callIdempotent(AdminMethods.DESCRIBE_QUERY, new NameRequest(query));
     }
 
+    public CompletableFuture<AdminMethods.QueryVersions> describeVersions(String query) {
+        return callIdempotent(AdminMethods.DESCRIBE_VERSIONS, new NameRequest(query));
+    }
+
     /** Returns the status of one query, or of the whole cluster if {@code query} is empty. */
     public CompletableFuture<ClusterStatus> getStatus(String query) {
         return callIdempotent(AdminMethods.GET_STATUS, new NameRequest(query));
@@ -83,6 +88,27 @@ public final class AdminClient {
         return selectNode()
                 .thenCompose(node ->
                         endpoint.rpc().call(node, TokenMethods.REVOKE_TOKEN, new NameRequest(name), TIMEOUT_NANOS));
+    }
+
+    public CompletableFuture<NodeMethods.StopCheck> checkStop(List<String> nodes) {
+        return callIdempotent(NodeMethods.CHECK_STOP, new NodeMethods.StopRequest(nodes));
+    }
+
+    public CompletableFuture<NodeMethods.NodeList> listNodes() {
+        return callIdempotent(NodeMethods.LIST_NODES, new AdminMethods.Ping());
+    }
+
+    public CompletableFuture<NodeMethods.NodeDescription> setNodeState(String node, NodeMethods.NodeState state) {
+        if (state == NodeMethods.NodeState.REMOVED && nodeNames.remove(node)) {
+            // The node would lose its connection to the catalog before it learns the outcome.
+            nodeNames.addLast(node);
+        }
+        return callIdempotent(NodeMethods.SET_STATE, new NodeMethods.StateRequest(node, state));
+    }
+
+    /** Makes the next call try another node first, after an answer that was stale. */
+    public void preferNextNode() {
+        Collections.rotate(nodeNames, -1);
     }
 
     /** The call is hedged by a ping, so that a slow answer does not make several nodes do the same work. */

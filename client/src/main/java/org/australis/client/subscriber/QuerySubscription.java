@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a query's output at all replicas of its last stage, so the failure of one costs no time. It ends after the
- * stable event that reaches {@code Timestamps.END}, after a failure, or when it is closed.
+ * stable event that reaches {@code Timestamps.END}, after a failure, or when it is closed. The versions of a replaced
+ * query fill one feed, each in its own span.
  */
 public final class QuerySubscription {
     private static final String SPOOL_ROOT = "subscriptions";
     private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final long REPLACEMENT_DESCRIBE_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
     private static final long KEEPALIVE_NANOS = 900 * Timestamps.MILLISECOND;
     private static final long DESCRIBE_PERIOD_NANOS = 3 * Timestamps.SECOND;
     /** The nodes of earlier stages can change while the last stage stays responsive. */
@@ -46,6 +48,11 @@ public final class QuerySubscription {
     private @Nullable Feed feed;
     private @Nullable EventSequencer sequencer;
     private @Nullable FeedReceiver receiver;
+    private AdminMethods.@Nullable QueryVersions versions;
+
+    /** Receives the live output of the latest version while {@link #receiver} still reads an earlier one. */
+    private @Nullable FeedReceiver successor;
+
     private long connectNanos;
     private long lastEventNanos;
     private long nextDescribeNanos;
@@ -100,7 +107,7 @@ public final class QuerySubscription {
 
     private void describeQuery() {
         nextDescribeNanos = Long.MAX_VALUE;
-        Futures.addCallbacks(admin.describeQuery(queryName), this::onDescription, error -> {
+        Futures.addCallbacks(admin.describeVersions(queryName), this::onDescription, error -> {
             nextDescribeNanos = endpoint.monotonicNanos() + (query == null ? 0 : DESCRIBE_PERIOD_NANOS);
             if (error.code() != AustralisException.Code.UNAVAILABLE) {
                 fail(error);
@@ -108,26 +115,47 @@ public final class QuerySubscription {
         });
     }
 
-    private void onDescription(AdminMethods.QueryDescription description) {
+    private void onDescription(AdminMethods.QueryVersions described) {
         nextDescribeNanos = endpoint.monotonicNanos() + DESCRIBE_PERIOD_NANOS;
         AdminMethods.QueryDescription previous = query;
-        if (closed) {
+        boolean hasNewVersion = versions != null && !versions.includesLatestOf(described);
+        boolean lacksKnownVersion = versions != null && !described.includesLatestOf(versions);
+        if (!hasNewVersion && isReplacementAnnounced()) {
+            admin.preferNextNode();
+        }
+        // A node with a stale catalog lists only versions that are already known.
+        if (closed || (lacksKnownVersion && !hasNewVersion)) {
             return;
         }
-        if (previous != null && previous.id() != description.id()) {
+        if (lacksKnownVersion) {
             fail(new AustralisException(AustralisException.Code.NOT_FOUND, "query " + queryName + " was dropped"));
             return;
         }
-        query = description;
-        bridgeOffers.updateOffers(description);
+        versions = described;
+        if (hasNewVersion && sequencer != null) {
+            // The feed may hold tentative output of the old version beyond the boundary.
+            openFeed(described.versions().getLast(), sequencer.getStableFrontier());
+        }
+        AdminMethods.QueryDescription description = selectVersion(described);
+        bridgeOffers.updateOffers(described.versions().getLast());
         if (previous == null) {
-            openFeed(description, Math.max(from, description.start()));
+            openFeed(described.versions().getLast(), Math.max(from, description.start()));
             listener.onStart(description);
         }
         if (receiver != null) {
             receiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         }
         poll();
+    }
+
+    /** Turns to the version that continues the stable output. */
+    private AdminMethods.QueryDescription selectVersion(AdminMethods.QueryVersions known) {
+        AdminMethods.QueryDescription version = known.findVersionAt(feed == null ? from : feed.getStableFrontier());
+        if (query != null && query.id() != version.id()) {
+            disconnect();
+        }
+        query = version;
+        return version;
     }
 
     private void openFeed(AdminMethods.QueryDescription description, long start) {
@@ -153,6 +181,7 @@ public final class QuerySubscription {
                 target,
                 FeedReceiver.Mode.ALL_REPLICAS,
                 new ReceiverListener());
+        newReceiver.limitSpan(Objects.requireNonNull(versions).findSpan(description));
         if (description.monotonic()) {
             newReceiver.enableVersionMerging();
         }
@@ -192,8 +221,9 @@ public final class QuerySubscription {
             }
             return;
         }
-        if (query != null && feed != null) {
-            pollReceiver(query, feed);
+        if (versions != null && feed != null) {
+            pollReceiver(selectVersion(versions), feed);
+            pollLatestVersion(versions.versions().getLast(), now);
         } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
             statusTracker.recordStallCause(
                     List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)), now);
@@ -211,6 +241,28 @@ public final class QuerySubscription {
         }
     }
 
+    private void pollLatestVersion(AdminMethods.QueryDescription latest, long now) {
+        if (receiver == null || feed == null || query == null) {
+            return;
+        }
+        if (query.id() != latest.id()) {
+            successor = successor != null ? successor : connect(latest, feed);
+            successor.setFetchPostponed(true);
+            successor.setReplicas(latest.outputNodes());
+            successor.poll(false, 0);
+        }
+        if (isReplacementAnnounced()
+                ? now >= nextDescribeNanos - DESCRIBE_PERIOD_NANOS + REPLACEMENT_DESCRIBE_PERIOD_NANOS
+                : now >= nextDescribeNanos && successor != null && !successor.areAllReplicasResponsive()) {
+            describeQuery();
+        }
+    }
+
+    private boolean isReplacementAnnounced() {
+        FeedReceiver latest = successor != null ? successor : receiver;
+        return latest != null && latest.getSpanEnd() != Timestamps.END;
+    }
+
     private void pollReceiver(AdminMethods.QueryDescription description, Feed currentFeed) {
         FeedReceiver current = receiver != null ? receiver : connect(description, currentFeed);
         receiver = current;
@@ -219,8 +271,8 @@ public final class QuerySubscription {
         updateStall();
         deliverEvents();
         String failure = current.findFailure();
-        long retainedFrom = current.findRetainedFrom();
-        if (paused) {
+        long retainedFrom = Math.max(current.findRetainedFrom(), description.start());
+        if (paused || frontier >= current.getSpanEnd()) {
             return;
         }
         if (failure != null) {
@@ -236,6 +288,10 @@ public final class QuerySubscription {
     }
 
     private void updateStall() {
+        updateStall(successor != null ? successor : receiver);
+    }
+
+    private void updateStall(@Nullable FeedReceiver receiver) {
         if (query != null && receiver != null && feed != null) {
             List<MissingInput> cause = receiver.findStallCause(
                     query.maxDelayNanos(), describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
@@ -289,6 +345,10 @@ public final class QuerySubscription {
     }
 
     private void disconnect() {
+        if (successor != null) {
+            successor.close();
+            successor = null;
+        }
         if (receiver != null) {
             receiver.close();
             receiver = null;

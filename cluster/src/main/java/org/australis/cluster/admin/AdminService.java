@@ -68,6 +68,7 @@ public final class AdminService {
                         request.requestId(), parseScript(request).thenCompose(scriptRunner::runScript)));
         rpc.register(AdminMethods.DESCRIBE_TABLE, this::describeTable);
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
+        rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
         rpc.register(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
     }
 
@@ -129,20 +130,41 @@ public final class AdminService {
     }
 
     private CompletableFuture<QueryDescription> describeQuery(NameRequest request) {
+        return readVersions(request)
+                .thenApply(versions -> describeVersion(
+                        versions.getLast(), versions, versions.getFirst().computeRecordStart()));
+    }
+
+    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
+        return readVersions(request)
+                .thenApply(versions -> new AdminMethods.QueryVersions(versions.stream()
+                        .map(version -> describeVersion(version, versions, version.computeRecordStart()))
+                        .toList()));
+    }
+
+    private CompletableFuture<List<QueryEntry>> readVersions(NameRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
         return CatalogLookup.readSnapshotWith(catalog, QueryEntry.KIND, name).thenApply(snapshot -> {
             QueryEntry query = snapshot.get(QueryEntry.KIND, name);
-            return new QueryDescription(
-                    query.id(),
-                    query.name(),
-                    query.plan().schema(),
-                    query.keyColumns(),
-                    query.start(),
-                    query.maxDelayNanos(),
-                    Monotonicity.isMonotonic(query.plan()),
-                    query.stages().size() - 1,
-                    query.listOutputNodes(),
-                    query.listCombiningNodes());
+            if (query.span().to() != Timestamps.END) {
+                throw AustralisException.invalid("'" + name + "' is a replaced version; use the name before the '@'");
+            }
+            return query.listVersions(snapshot);
         });
+    }
+
+    /** The first version's schema admits the rows of all later ones. */
+    private static QueryDescription describeVersion(QueryEntry query, List<QueryEntry> versions, long start) {
+        return new QueryDescription(
+                query.id(),
+                versions.getLast().name(),
+                versions.getFirst().plan().schema(),
+                query.keyColumns(),
+                start,
+                query.maxDelayNanos(),
+                Monotonicity.isMonotonic(query.plan()),
+                query.stages().size() - 1,
+                query.listOutputNodes(),
+                query.listCombiningNodes());
     }
 }

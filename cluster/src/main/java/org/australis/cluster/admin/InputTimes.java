@@ -19,8 +19,6 @@ import org.australis.sql.statement.StartOption;
 final class InputTimes {
     private final Map<String, CompletableFuture<Long>> latestTimesByTable = new TreeMap<>();
 
-    private InputTimes() {}
-
     /** Asks the partitions of every table. A failure matters only to the queries that read that table. */
     static CompletableFuture<InputTimes> fetch(
             StreamAdministration streams, CatalogSnapshot snapshot, List<StartOption> options) {

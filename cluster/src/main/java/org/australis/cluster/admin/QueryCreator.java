@@ -13,6 +13,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.statement.QueryOptions;
+import org.australis.sql.statement.StartOption;
 import org.australis.sql.statement.Statement;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,6 @@ final class QueryCreator {
     /** Adds the query to the draft, and returns the statement's message. */
     String createQuery(Statement.CreateQuery statement, InputTimes inputTimes) {
         String name = statement.name();
-        QueryOptions options = statement.options();
         QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, name);
         if (existing != null) {
             throw statement
@@ -44,28 +44,45 @@ final class QueryCreator {
                                             + "' is still kept; run DROP QUERY " + name + " PURGE first"
                                     : "a query named '" + name + "' already exists");
         }
+        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
+        statement.position().locateErrors(() -> {
+            draft.putEntry(QueryEntry.KIND, name, query);
+            return query;
+        });
+        return "created query " + name + " with start " + Timestamps.format(query.start());
+    }
+
+    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the input and the statement allow. */
+    QueryEntry planReplacement(Statement.CreateQuery statement, QueryEntry oldVersion) {
+        StartOption start = statement.options().start();
+        QueryEntry query = planQuery(
+                statement, start instanceof StartOption.At ? start : new StartOption.Earliest(), new InputTimes());
+        return statement.position().locateErrors(() -> {
+            VersionPlanner.requireCompatibleResult(oldVersion, query);
+            return query;
+        });
+    }
+
+    private QueryEntry planQuery(Statement.CreateQuery statement, StartOption startOption, InputTimes inputTimes) {
+        QueryOptions options = statement.options();
         QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
         List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
         return statement.position().locateErrors(() -> {
             requireLoadedReferenceTables(plan);
-            long start = inputTimes.resolveStart(options.start(), plan, draft);
+            long start = inputTimes.resolveStart(startOption, plan, draft);
             QueryPlacer.Assignment assignment = placeQuery(plan, options);
-            draft.putEntry(
-                    QueryEntry.KIND,
-                    name,
-                    new QueryEntry(
-                            draft.allocateQueryId(),
-                            name,
-                            statement.select().text(),
-                            plan,
-                            keyColumns,
-                            start,
-                            options.maxDelayNanos(),
-                            options.retentionNanos(),
-                            false,
-                            assignment.scans(),
-                            assignment.stages()));
-            return "created query " + name + " with start " + Timestamps.format(start);
+            return new QueryEntry(
+                    draft.allocateQueryId(),
+                    statement.name(),
+                    statement.select().text(),
+                    plan,
+                    keyColumns,
+                    start,
+                    options.maxDelayNanos(),
+                    options.retentionNanos(),
+                    false,
+                    assignment.scans(),
+                    assignment.stages());
         });
     }
 

@@ -60,11 +60,12 @@ final class SchemaEditor {
         if (query == null) {
             return reportAbsence(QueryEntry.KIND, drop.name(), drop.ifExists());
         }
+        List<QueryEntry> versions = query.listVersions(draft.getSnapshot());
         if (drop.purge()) {
-            draft.deleteEntry(QueryEntry.KIND, drop.name());
+            versions.forEach(version -> draft.deleteEntry(QueryEntry.KIND, version.name()));
             return "dropped query " + drop.name() + " and purged its record";
         }
-        draft.putEntry(QueryEntry.KIND, drop.name(), query.markDropped());
+        versions.forEach(version -> draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped()));
         return "dropped query " + drop.name() + "; its record is kept";
     }
 

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.StreamAdministration;
+import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.placement.NodeProbe;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.Endpoint;
@@ -22,11 +24,13 @@ final class SchemaStatements {
     private final Endpoint endpoint;
     private final DraftCommitter committer;
     private final StreamAdministration streams;
+    private final QueryReplacer replacer;
 
-    SchemaStatements(Endpoint endpoint, DraftCommitter committer, StreamAdministration streams) {
+    SchemaStatements(Endpoint endpoint, Catalog catalog, DraftCommitter committer, StreamAdministration streams) {
         this.endpoint = endpoint;
         this.committer = committer;
         this.streams = streams;
+        this.replacer = new QueryReplacer(endpoint, catalog);
     }
 
     /** Commits the statements up to the first error, and then fails with that error. */
@@ -42,9 +46,20 @@ final class SchemaStatements {
                                 .map(ClusterConfig.Node::name)
                                 .toList());
         return committer
-                .commitDraft(draft -> InputTimes.fetch(streams, draft.getSnapshot(), starts)
-                        .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()
-                                .offload(() -> applyStatements(statements, draft, inputTimes, unreachableNodes)))))
+                .commitDraft(draft -> {
+                    if (statements.getFirst() instanceof Statement.CreateQuery query && query.orReplace()) {
+                        QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, query.name());
+                        if (existing != null && !existing.dropped()) {
+                            return probe.thenCompose(unreachableNodes ->
+                                            replacer.replaceQuery(query, existing, draft, unreachableNodes))
+                                    .thenApply(message ->
+                                            new Outcome(List.of(StatementResults.createMessage(message)), null));
+                        }
+                    }
+                    return InputTimes.fetch(streams, draft.getSnapshot(), starts)
+                            .thenCompose(inputTimes -> probe.thenCompose(unreachableNodes -> endpoint.scheduler()
+                                    .offload(() -> applyStatements(statements, draft, inputTimes, unreachableNodes))));
+                })
                 .thenCompose(outcome -> outcome.error() == null
                         ? CompletableFuture.completedFuture(outcome.results())
                         : CompletableFuture.failedFuture(outcome.error()));

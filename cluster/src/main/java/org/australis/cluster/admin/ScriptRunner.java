@@ -37,7 +37,7 @@ final class ScriptRunner {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.topology = new RegionTopology(endpoint.config(), catalog);
-        this.schemaStatements = new SchemaStatements(endpoint, committer, streams);
+        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams);
         this.streamStatements = new StreamStatements(endpoint.config(), streams);
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
     }
@@ -134,7 +134,11 @@ final class ScriptRunner {
         if (first instanceof Statement.AlterStream alter && next instanceof Statement.AlterStream nextAlter) {
             return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
         }
-        return isSchemaChange(first) && isSchemaChange(next);
+        return isSchemaChange(first) && isSchemaChange(next) && !isReplacement(first) && !isReplacement(next);
+    }
+
+    private static boolean isReplacement(Statement statement) {
+        return statement instanceof Statement.CreateQuery query && query.orReplace();
     }
 
     private static boolean isSchemaChange(Statement statement) {

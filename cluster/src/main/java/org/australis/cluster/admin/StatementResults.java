@@ -62,14 +62,21 @@ final class StatementResults {
     private static List<String> describeQuery(QueryEntry query) {
         return List.of(
                 query.name(),
-                query.dropped() ? "dropped" : "running",
-                Timestamps.format(query.start()),
+                formatState(query),
+                Timestamps.format(query.computeRecordStart()),
                 Durations.formatDuration(query.maxDelayNanos()),
                 query.retentionNanos() == Timestamps.END
                         ? "unlimited"
                         : Durations.formatDuration(query.retentionNanos()),
                 Integer.toString(query.stages().size()),
                 String.join(", ", query.listOutputNodes()));
+    }
+
+    private static String formatState(QueryEntry query) {
+        if (query.span().to() != Timestamps.END) {
+            return query.dropped() ? "replaced" : "finishing";
+        }
+        return query.dropped() ? "dropped" : "running";
     }
 
     private static List<String> describeTable(TableEntry table, CatalogSnapshot snapshot) {

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 /** A node's copy of the catalog on disk. A version becomes visible when it is durable, so a restart never undoes one. */
 final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
-    private static final FileFormat FORMAT = new FileFormat("ACAT", 2);
+    private static final FileFormat FORMAT = new FileFormat("ACAT", 3);
     private static final long MIN_COMPACTION_BYTES = 1 << 20;
 
     private final CompactingLog log;

@@ -243,7 +243,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
 
     @Override
     public long getStableLimit() {
-        return emptyScans.isEmpty() ? Timestamps.END : start;
+        return emptyScans.isEmpty() ? query.getEntry().span().to() : start;
     }
 
     @Override

@@ -93,12 +93,17 @@ final class StageReplica implements FeedProvider, Fragment.Output {
 
     /** Starts the replica, or adapts it to a change of the catalog. */
     void applyCatalog() {
+        broadcasters.forEach(broadcaster ->
+                broadcaster.announceReplacement(query.getEntry().span().to()));
         if (closed || !failure.isEmpty()) {
             return;
         }
         if (query.getEntry().dropped()) {
             stop("query " + query.getEntry().name() + " was dropped");
             nextCheckpointNanos = 0;
+            return;
+        }
+        if (stopAtSpanEnd()) {
             return;
         }
         if (inputs == null || inputs.isOutdated()) {
@@ -113,6 +118,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     }
 
     void poll() {
+        stopAtSpanEnd();
         StageInputs currentInputs = inputs;
         if (currentInputs != null) {
             currentInputs.poll();
@@ -296,6 +302,18 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         return !closed
                 && !stableLane.isInterrupted()
                 && store.getOutputs().stream().allMatch(output -> output.getStableFrontier() >= stableLane.getCursor());
+    }
+
+    /** Stops computing if this version of the query is replaced and has produced all of its output. Returns whether so. */
+    private boolean stopAtSpanEnd() {
+        long end = query.getEntry().span().to();
+        if (end == Timestamps.END || stableLane.getCursor() < end) {
+            return false;
+        }
+        closeInputs();
+        setStalledOn(List.of());
+        nextCheckpointNanos = 0;
+        return true;
     }
 
     private void stop(String reason) {

@@ -114,6 +114,15 @@ public final class IngestService implements LocalPartitions {
         return partition == null ? null : partition.getMember();
     }
 
+    /** Returns the entries of the partitions of which this node is a {@linkplain Member#isCurrent current} member. */
+    public List<PartitionEntry> listCurrentPartitions() {
+        return partitions.values().stream()
+                .map(HostedPartition::getMember)
+                .filter(Member::isCurrent)
+                .map(Member::getEntry)
+                .toList();
+    }
+
     private void learnEntries(CatalogSnapshot snapshot) {
         snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.cluster.catalog.CatalogKind;
+import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.engine.plan.Monotonicity;
 import org.australis.engine.plan.QueryPlan;
 
@@ -14,6 +15,7 @@ import org.australis.engine.plan.QueryPlan;
  * @param id never reused
  * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
  * @param dropped whether the query has been dropped without PURGE, so that only its record is served
+ * @param span the part of the record that this version of the query produces
  */
 public record QueryEntry(
         long id,
@@ -26,12 +28,72 @@ public record QueryEntry(
         long retentionNanos,
         boolean dropped,
         List<ScanAssignment> scans,
-        List<StageAssignment> stages) {
+        List<StageAssignment> stages,
+        VersionSpan span) {
     public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
 
-    /** Returns the time at which the feed of a step begins. Subscribers read the last one from {@link #start}. */
+    /** Creates the first version of a query. */
+    public QueryEntry(
+            long id,
+            String name,
+            String sql,
+            QueryPlan plan,
+            List<Integer> keyColumns,
+            long start,
+            long maxDelayNanos,
+            long retentionNanos,
+            boolean dropped,
+            List<ScanAssignment> scans,
+            List<StageAssignment> stages) {
+        this(
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                stages,
+                VersionSpan.UNLIMITED);
+    }
+
+    /** Returns the replaced versions of this query, oldest first, and then this one. */
+    public List<QueryEntry> listVersions(CatalogSnapshot snapshot) {
+        List<QueryEntry> versions = new ArrayList<>();
+        for (QueryEntry version = this; version != null; version = snapshot.find(KIND, version.span.predecessor())) {
+            versions.addFirst(version);
+        }
+        return versions;
+    }
+
+    /** Returns this version with its output ending at {@code boundary}, under a name that no statement can create. */
+    public QueryEntry markReplaced(long boundary) {
+        return new QueryEntry(
+                id,
+                name + "@" + id,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                stages,
+                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary));
+    }
+
+    /** Returns the time from which subscribers read the last stage. */
+    public long computeRecordStart() {
+        return Math.max(start, span.from());
+    }
+
+    /** Returns the time at which the feed of a step begins. */
     public long computeInputStart(QueryPlan.StageInput step) {
-        return plan.computeInputStart(step, start);
+        return Math.max(plan.computeInputStart(step, start), span.inputFrom());
     }
 
     /** A dropped query keeps only its last stage, which holds the record. */
@@ -41,12 +103,23 @@ public record QueryEntry(
 
     public QueryEntry withScans(List<ScanAssignment> nextScans) {
         return new QueryEntry(
-                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, nextScans, stages);
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                nextScans,
+                stages,
+                span);
     }
 
     public QueryEntry markDropped() {
         return new QueryEntry(
-                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages);
+                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages, span);
     }
 
     public List<String> listReplicas(int stage, int partition) {
@@ -61,7 +134,18 @@ public record QueryEntry(
         List<StageAssignment> nextStages = new ArrayList<>(stages);
         nextStages.set(stage, new StageAssignment(stages.get(stage).deadlineNanos(), replicasByPartition));
         return new QueryEntry(
-                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, dropped, scans, nextStages);
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                nextStages,
+                span);
     }
 
     /** Returns the replicas of the last stage. */

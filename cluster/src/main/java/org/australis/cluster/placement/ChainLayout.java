@@ -97,7 +97,8 @@ final class ChainLayout {
     private String selectHomeRegion(List<String> inputRegions, boolean farApart) {
         List<String> homeRegions =
                 chains.stream().map(chain -> chain.homeRegion).toList();
-        Candidates<String> regions = new Candidates<>(topology.listRegions());
+        Candidates<String> regions = new Candidates<>(topology.listRegions())
+                .preferMatching(region -> !config.listNodeNames(region).isEmpty());
         if (chains.isEmpty()) {
             regions.preferMatching(inputRegions::contains);
         } else {

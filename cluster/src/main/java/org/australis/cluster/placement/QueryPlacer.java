@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.QueryEntry.ScanAssignment;
 import org.australis.cluster.metadata.QueryEntry.StageAssignment;
 import org.australis.core.AustralisException;
@@ -23,6 +24,7 @@ public final class QueryPlacer {
     private record Layout(List<List<List<String>>> replicasByStage, DelayBudget budget) {}
 
     private final ClusterConfig config;
+    private final ClusterConfig activeConfig;
     private final RegionTopology topology;
     private final NodeLoads loads;
     private final NodeConnections connections;
@@ -31,6 +33,7 @@ public final class QueryPlacer {
     /** {@code unreachableNodes} are used only where the alternative is a worse region. */
     public QueryPlacer(ClusterConfig config, CatalogSnapshot snapshot, Set<String> unreachableNodes) {
         this.config = config;
+        this.activeConfig = NodeEntry.retainActiveNodes(snapshot, config);
         this.topology = new RegionTopology(config, snapshot);
         this.loads = new NodeLoads(config, snapshot);
         this.connections = new NodeConnections(config, snapshot);
@@ -97,7 +100,7 @@ public final class QueryPlacer {
             List<List<String>> nodesByScan,
             boolean farApart) {
         List<List<List<String>>> replicasByStage = new ChainLayout(
-                        config,
+                        activeConfig,
                         topology,
                         loads,
                         connections,

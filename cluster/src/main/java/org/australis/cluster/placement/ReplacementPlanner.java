@@ -7,9 +7,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.DisplacementEntry;
+import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.ReplacementEntry;
 import org.australis.core.config.ClusterConfig;
@@ -59,20 +61,17 @@ final class ReplacementPlanner {
         return query == null ? List.of() : query.listReplicas(entry.stage(), entry.partition());
     }
 
-    /** Adds a replica to each replicated fragment that has one on a lost node. */
+    /** Adds a replica to each replicated fragment that has one on a lost node, and to each on a draining node. */
     void startReplacements() {
-        for (String node :
-                nodes.lost().stream().filter(nodes.watched()::contains).toList()) {
-            for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-                for (int stage = query.findFirstHostedStage();
-                        stage < query.stages().size();
-                        stage++) {
-                    for (int partition = 0;
-                            partition < query.plan().stages().get(stage).partitionCount();
-                            partition++) {
-                        startReplacement(query, stage, partition, node, nodes.reachable(), false);
-                    }
-                }
+        for (String node : Stream.concat(
+                        nodes.lost().stream(),
+                        snapshot.list(NodeEntry.KIND).stream().map(NodeEntry::name))
+                .filter(nodes.watched()::contains)
+                .toList()) {
+            boolean isDraining = !NodeEntry.isActive(snapshot, node);
+            for (PlacedFragment fragment : PlacedFragment.listFragments(snapshot)) {
+                startReplacement(
+                        fragment.query(), fragment.stage(), fragment.partition(), node, nodes.reachable(), isDraining);
             }
         }
     }
@@ -118,9 +117,16 @@ final class ReplacementPlanner {
             long keptCheckpoint = findCheckpointTime(entry, statuses, isKept);
             long requiredCheckpoint = findCheckpointTime(entry, previousStatuses, isKept.negate());
             // A replica with no checkpoint may have an empty disk, so it proves nothing.
-            if (keptCheckpoint <= start
-                    || keptCheckpoint < requiredCheckpoint
-                    || (!abandoned && requiredCheckpoint <= start)) {
+            boolean isCopied = keptCheckpoint > start
+                    && keptCheckpoint >= requiredCheckpoint
+                    && (abandoned || requiredCheckpoint > start);
+            // A fragment that has had no input writes no checkpoint, and would keep a node draining for ever.
+            boolean isEmptyDrain = !NodeEntry.isActive(snapshot, entry.oldNode())
+                    && streamStatuses(entry, statuses)
+                                    .filter(status -> status.stableFrontier() <= start)
+                                    .count()
+                            == replicas.size();
+            if (!isCopied && !isEmptyDrain) {
                 return;
             }
             replicas.remove(entry.newNode());
@@ -146,11 +152,16 @@ final class ReplacementPlanner {
 
     /** Returns false if {@code oldNode} is not a replica or is the only one and lost, or if the fragment has another replacement. */
     private boolean startReplacement(
-            QueryEntry query, int stage, int partition, String oldNode, List<String> candidates, boolean move) {
+            QueryEntry query, int stage, int partition, String oldNode, List<String> reachableNodes, boolean move) {
         List<String> replicas = new ArrayList<>(query.listReplicas(stage, partition));
         String name = ReplacementEntry.formatName(query.id(), stage, partition);
-        if (!replicas.contains(oldNode)
-                || (replicas.size() < 2 && !move)
+        if (!replicas.contains(oldNode)) {
+            return false;
+        }
+        List<String> candidates = reachableNodes.stream()
+                .filter(node -> NodeEntry.isActive(snapshot, node))
+                .toList();
+        if ((replicas.size() < 2 && !move)
                 || replicas.containsAll(candidates)
                 || snapshot.getEntryVersion(ReplacementEntry.KIND, name) != 0
                 || transaction.puts().containsKey(ReplacementEntry.KIND.toKey(name))) {
@@ -181,12 +192,16 @@ final class ReplacementPlanner {
         }
     }
 
-    private static long findCheckpointTime(
-            ReplacementEntry entry, List<FragmentStatus> statuses, Predicate<String> nodeFilter) {
+    private static Stream<FragmentStatus> streamStatuses(ReplacementEntry entry, List<FragmentStatus> statuses) {
         return statuses.stream()
                 .filter(status -> status.queryId() == entry.queryId()
                         && status.stage() == entry.stage()
-                        && status.partition() == entry.partition())
+                        && status.partition() == entry.partition());
+    }
+
+    private static long findCheckpointTime(
+            ReplacementEntry entry, List<FragmentStatus> statuses, Predicate<String> nodeFilter) {
+        return streamStatuses(entry, statuses)
                 .filter(status -> nodeFilter.test(status.node()))
                 .mapToLong(FragmentStatus::checkpointTime)
                 .max()

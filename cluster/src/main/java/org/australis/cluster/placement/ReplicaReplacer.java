@@ -10,12 +10,14 @@ import java.util.function.Function;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.ReplacementEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.Futures;
+import org.australis.protocol.admin.NodeMethods;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,14 +81,17 @@ public final class ReplicaReplacer {
         });
     }
 
-    /** The replicas of a lost region may go to any node, so all nodes are probed while there is one. */
+    /** The replicas of a lost region or a draining node may go to any node, so all nodes are probed while there is one. */
     private CompletableFuture<ReplacementPlanner.ProbeResult> probeNodes(Set<String> otherRegions) {
         Set<String> watchedNodes = new TreeSet<>(endpoint.config().listNodeNames(endpoint.region()));
         otherRegions.forEach(region -> watchedNodes.addAll(endpoint.config().listNodeNames(region)));
         Set<String> probedNodes = new TreeSet<>(watchedNodes);
         ReplacementPlanner.listReplacements(catalog.getSnapshot(), watchedNodes)
                 .forEach(entry -> probedNodes.add(entry.newNode()));
-        if (!otherRegions.isEmpty()) {
+        if (!otherRegions.isEmpty()
+                || watchedNodes.stream()
+                        .anyMatch(node ->
+                                NodeEntry.findState(catalog.getSnapshot(), node) == NodeMethods.NodeState.DRAINING)) {
             endpoint.config().nodes().forEach(node -> probedNodes.add(node.name()));
         }
         return probe.findUnreachableNodes(List.copyOf(probedNodes))

@@ -86,7 +86,7 @@ public final class LocalScript {
     }
 
     private void addQuery(Statement.CreateQuery query) {
-        if (queries.containsKey(query.name())) {
+        if (queries.containsKey(query.name()) && !query.orReplace()) {
             throw query.position().createError("a query named '" + query.name() + "' already exists");
         }
         QueryPlan plan =

@@ -6,6 +6,8 @@ import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.rpc.RpcMethod;
 import org.australis.protocol.security.Permission;
 
@@ -19,6 +21,10 @@ public final class AdminMethods {
     /** Answered from the node's copy of the catalog, so it works during a split. */
     public static final RpcMethod<NameRequest, QueryDescription> DESCRIBE_QUERY =
             new RpcMethod<>("describe_query", NameRequest.class, QueryDescription.class, Permission.READ);
+
+    /** As {@link #DESCRIBE_QUERY}, for each version of the query. */
+    public static final RpcMethod<NameRequest, QueryVersions> DESCRIBE_VERSIONS =
+            new RpcMethod<>("describe_versions", NameRequest.class, QueryVersions.class, Permission.READ);
 
     public static final RpcMethod<ReferenceRows, SqlResponse> LOAD_REFERENCE_TABLE =
             new RpcMethod<>("load_reference_table", ReferenceRows.class, SqlResponse.class, Permission.ADMIN);
@@ -39,6 +45,35 @@ public final class AdminMethods {
 
     /** {@code catalogAvailable} is whether the node is in contact with a catalog leader. */
     public record PingResponse(boolean catalogAvailable) {}
+
+    /** The versions of a query, oldest first. Each produces the record from its start to that of the next. */
+    public record QueryVersions(List<QueryDescription> versions) {
+        /** Returns the version that produces the record at {@code time}, or the first if that time is not retained. */
+        public QueryDescription findVersionAt(long time) {
+            return versions.reversed().stream()
+                    .filter(version -> version.start() <= time)
+                    .findFirst()
+                    .orElse(versions.getFirst());
+        }
+
+        /** Returns the result times of a version. */
+        public Span findSpan(QueryDescription version) {
+            return new Span(
+                    version.start(),
+                    versions.stream()
+                            .filter(later -> later.id() > version.id())
+                            .mapToLong(QueryDescription::start)
+                            .findFirst()
+                            .orElse(Timestamps.END));
+        }
+
+        /** Returns whether this list has the latest version of {@code other}. */
+        public boolean includesLatestOf(QueryVersions other) {
+            return versions.stream()
+                    .anyMatch(
+                            version -> version.id() == other.versions.getLast().id());
+        }
+    }
 
     /** Names a table or query. */
     public record NameRequest(String name) {}

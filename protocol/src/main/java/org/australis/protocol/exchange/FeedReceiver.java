@@ -70,6 +70,8 @@ public final class FeedReceiver {
     private List<String> replicaNames = List.of();
     private List<Upstream> upstreams = List.of();
     private long checkpointTime = Timestamps.BEGINNING;
+    private Span acceptedSpan = new Span(Timestamps.BEGINNING, Timestamps.END);
+    private long spanEnd = Timestamps.END;
     private long lastHedgeNanos;
     private long lastHealthyNanos;
     private long lastRedoNanos = Long.MIN_VALUE / 2;
@@ -97,6 +99,22 @@ public final class FeedReceiver {
     /** Makes the tentative rows of a span accumulate over its versions. More input must only ever add rows to the feed. */
     public void enableVersionMerging() {
         mergesVersions = true;
+    }
+
+    /** Discards what arrives outside {@code span} from now on. Other versions of the query produce that output. */
+    public void limitSpan(Span span) {
+        acceptedSpan = span;
+        recordSpanEnd(span.to());
+    }
+
+    /** Returns the end of this version's output, which is known early if a replica has announced a replacement. */
+    public long getSpanEnd() {
+        return spanEnd;
+    }
+
+    /** Discards nothing: until the owner knows the next version, a replica that does not either keeps the output fresh. */
+    void recordSpanEnd(long end) {
+        spanEnd = end;
     }
 
     /** Sets the producer's replicas, in order of preference. */
@@ -250,8 +268,12 @@ public final class FeedReceiver {
         }
     }
 
-    void acceptLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
+    void acceptLive(Upstream sender, Segment received, long originNanos, boolean isRevision) {
         stallDetector.recordOrigin(originNanos);
+        Segment segment = clipSegment(received);
+        if (segment == null) {
+            return;
+        }
         boolean hasTimeToWait = originNanos == OriginTimeline.NO_ORIGIN
                 || endpoint.monotonicNanos() - originNanos < WORSE_SEGMENT_DELAY_NANOS;
         if (!segment.isStable() && hasTimeToWait && isBetterVersionLikely(segment)) {
@@ -263,8 +285,11 @@ public final class FeedReceiver {
         }
     }
 
-    void acceptFetched(Segment segment) {
-        updateFeed(segment, () -> acceptSegment(segment, true), OriginTimeline.NO_ORIGIN, false);
+    void acceptFetched(Segment received) {
+        Segment segment = clipSegment(received);
+        if (segment != null) {
+            updateFeed(segment, () -> acceptSegment(segment, true), OriginTimeline.NO_ORIGIN, false);
+        }
     }
 
     void acceptProgress(boolean skippedSegments) {
@@ -284,6 +309,12 @@ public final class FeedReceiver {
 
     private List<Span> acceptSegment(Segment segment, boolean isRevision) {
         return mergesVersions ? VersionMerger.mergeSegment(feed, segment) : feed.accept(segment, isRevision);
+    }
+
+    private @Nullable Segment clipSegment(Segment segment) {
+        return Math.max(segment.from(), acceptedSpan.from()) < Math.min(segment.to(), acceptedSpan.to())
+                ? segment.slice(acceptedSpan.from(), acceptedSpan.to())
+                : null;
     }
 
     private void updateRelays() {

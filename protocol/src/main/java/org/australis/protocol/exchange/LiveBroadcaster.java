@@ -55,6 +55,7 @@ public final class LiveBroadcaster {
     private boolean pushedLastStableSegment = true;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
+    private long replacementBoundary = Timestamps.END;
     private boolean progressScheduled;
 
     public LiveBroadcaster(Endpoint endpoint, long stableFrontier) {
@@ -122,6 +123,14 @@ public final class LiveBroadcaster {
         }
     }
 
+    /** Declares where a later version of the query takes over. {@code Timestamps.END} means that none does. */
+    public void announceReplacement(long boundary) {
+        if (boundary != replacementBoundary) {
+            replacementBoundary = boundary;
+            scheduleProgress();
+        }
+    }
+
     public void announceFailure(String reason) {
         failure = reason;
         scheduleProgress();
@@ -170,6 +179,9 @@ public final class LiveBroadcaster {
                             ::write);
             subscriber.needsProgress = false;
             subscriber.skippedSegments = false;
+            if (replacementBoundary != Timestamps.END) {
+                session.send(new FeedMessage.Replaced(replacementBoundary)::write);
+            }
             if (failure != null) {
                 session.send(new FeedMessage.Failed(failure)::write);
             }

@@ -134,6 +134,9 @@ final class RelayedRoutes {
     }
 
     private String getRegion(String nodeName) {
-        return endpoint.config().getNode(nodeName).region();
+        // A replica may have been added after this process read its configuration.
+        return endpoint.config().hasNode(nodeName)
+                ? endpoint.config().getNode(nodeName).region()
+                : "";
     }
 }

@@ -192,6 +192,7 @@ final class Upstream implements SessionHandler {
                 stalledOn = progress.stalledOn();
                 receiver.acceptProgress(progress.skippedSegments());
             }
+            case FeedMessage.Replaced replaced -> receiver.recordSpanEnd(replaced.boundary());
             case FeedMessage.Failed failed -> failure = failed.reason();
             case FeedMessage unexpected -> throw reader.createError("unexpected " + unexpected + " on a live session");
         }

@@ -34,6 +34,9 @@ public sealed interface FeedMessage {
     /** The producer has stopped for good. Its stable output can still be fetched. */
     record Failed(String reason) implements FeedMessage {}
 
+    /** The query has a later version, which produces the output from {@code boundary} on. */
+    record Replaced(long boundary) implements FeedMessage {}
+
     default void write(WireWriter writer) {
         switch (this) {
             case Data message -> {
@@ -54,6 +57,10 @@ public sealed interface FeedMessage {
                 writer.writeByte(3);
                 writer.writeLong(message.retainedFrom());
             }
+            case Replaced message -> {
+                writer.writeByte(5);
+                writer.writeLong(message.boundary());
+            }
             case Failed message -> {
                 writer.writeByte(4);
                 writer.writeString(message.reason());
@@ -71,6 +78,7 @@ public sealed interface FeedMessage {
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong());
             case 4 -> new Failed(reader.readString());
+            case 5 -> new Replaced(reader.readLong());
             default -> throw reader.createError("unknown feed message type " + type);
         };
     }

@@ -2,6 +2,7 @@ package org.australis.protocol.security;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
@@ -20,6 +21,7 @@ public final class Authenticator {
     private final Principal initialAdmin;
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of());
+    private volatile Set<String> removedNodes = Set.of();
 
     /**
      * Accepts no client before {@link #setTokens}, since any token may have been revoked.
@@ -48,12 +50,27 @@ public final class Authenticator {
         }
     }
 
-    /** Calls {@code listener} on the event loop after a token has been revoked. */
+    /** Revokes the credentials of nodes. Call it on the event loop. */
+    public void setRemovedNodes(Set<String> nodeNames) {
+        if (!removedNodes.equals(nodeNames)) {
+            removedNodes = Set.copyOf(nodeNames);
+            revocationListeners.forEach(Runnable::run);
+        }
+    }
+
+    public boolean isRemovedNode(String nodeName) {
+        return removedNodes.contains(nodeName);
+    }
+
+    /** Calls {@code listener} on the event loop after a token has been revoked or a node removed. */
     public void addRevocationListener(Runnable listener) {
         revocationListeners.add(listener);
     }
 
     public boolean isRevoked(Principal principal) {
+        if (principal.role() == Role.NODE) {
+            return isRemovedNode(principal.name());
+        }
         return !principal.tokenHash().isEmpty()
                 && !principal.equals(tokens.principalsByHash().get(principal.tokenHash()));
     }

@@ -82,6 +82,11 @@ record Handshake(String name, String token, TrafficClass trafficClass, PeerKind 
                     AustralisException.Code.UNAUTHORIZED,
                     "the peer has no valid certificate or node token for node '" + name + "'");
         }
+        if (authenticator.isRemovedNode(name) || authenticator.isRemovedNode(certifiedName)) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAUTHORIZED,
+                    "node '" + name + "' or its relay has been removed from the cluster");
+        }
         return Principal.ofNode(name);
     }
 

@@ -3,8 +3,10 @@ package org.australis.protocol.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
@@ -74,6 +76,25 @@ class SessionAuthenticationTest {
         Handshake handshake = new Handshake(name, "", TrafficClass.LIVE, kind);
         assertThatThrownBy(() -> handshake.authenticate(new Authenticator("", "hash"), target.config(), certifiedName))
                 .hasMessageContaining("no valid certificate");
+    }
+
+    @Test
+    void removedNodeLosesItsSessionsAndCannotConnectOrRelay() {
+        Endpoint removed = network.startNode("a");
+        Session session = removed.messenger().connect("b", Service.FEED, TrafficClass.LIVE, new RecordingHandler());
+        world.runUntil(() -> !targetEvents.acceptedSessions.isEmpty(), Timestamps.SECOND);
+
+        target.authenticator().setRemovedNodes(Set.of("a"));
+        world.runUntil(() -> !session.isOpen(), Timestamps.SECOND);
+        removed.messenger().connect("b", Service.FEED, TrafficClass.LIVE, new RecordingHandler());
+        world.runFor(10 * Timestamps.SECOND);
+        assertThat(targetEvents.acceptedSessions).hasSize(1);
+
+        Authenticator authenticator = new Authenticator("", "hash");
+        authenticator.setRemovedNodes(Set.of("a"));
+        Handshake relayed = new Handshake("c", "", TrafficClass.LIVE, Handshake.PeerKind.RELAYED_NODE);
+        assertThatThrownBy(() -> relayed.authenticate(authenticator, target.config(), "a"))
+                .hasMessageContaining("has been removed");
     }
 
     @Test

@@ -49,8 +49,9 @@ public sealed interface Statement {
     /** CREATE VIEW. A catalog stores {@code select.text()}. */
     record CreateView(Position position, String name, SqlText select) implements Statement {}
 
-    /** CREATE QUERY. */
-    record CreateQuery(Position position, String name, QueryOptions options, SqlText select) implements Statement {}
+    /** CREATE QUERY, or with {@code orReplace}, CREATE OR REPLACE QUERY. */
+    record CreateQuery(Position position, String name, QueryOptions options, SqlText select, boolean orReplace)
+            implements Statement {}
 
     /** DROP QUERY. The record stays unless {@code purge} is set. */
     record DropQuery(Position position, String name, boolean ifExists, boolean purge) implements Statement {}

@@ -104,7 +104,11 @@ public final class StatementParser {
             return new Statement.CreateView(position, name, parseSelect());
         }
         if (cursor.acceptTokens("QUERY")) {
-            return parseCreateQuery(position);
+            return parseCreateQuery(position, false);
+        }
+        if (cursor.acceptTokens("OR", "REPLACE")) {
+            cursor.expectToken("QUERY");
+            return parseCreateQuery(position, true);
         }
         throw cursor.createSyntaxError("TABLE, REFERENCE TABLE, STREAM, VIEW or QUERY");
     }
@@ -125,11 +129,11 @@ public final class StatementParser {
                 options.getBoolean("paused"));
     }
 
-    private Statement.CreateQuery parseCreateQuery(Position position) {
+    private Statement.CreateQuery parseCreateQuery(Position position, boolean orReplace) {
         String name = parseObjectName("query");
         QueryOptions options = parseQueryOptions(position);
         cursor.expectToken("AS");
-        return new Statement.CreateQuery(position, name, options, parseSelect());
+        return new Statement.CreateQuery(position, name, options, parseSelect(), orReplace);
     }
 
     private QueryOptions parseQueryOptions(Position position) {
@@ -192,8 +196,8 @@ public final class StatementParser {
     }
 
     private Statement parseExplain(Position position) {
-        if (cursor.acceptTokens("CREATE", "QUERY")) {
-            Statement.CreateQuery query = parseCreateQuery(position);
+        if (cursor.acceptTokens("CREATE", "QUERY") || cursor.acceptTokens("CREATE", "OR", "REPLACE", "QUERY")) {
+            Statement.CreateQuery query = parseCreateQuery(position, false);
             return new Statement.ExplainSelect(position, query.options(), query.select());
         }
         if (isAtSelect()) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * voter with blocking flushes and a slow network.
  */
 final class DurableRaftStore implements RaftStore {
-    private static final FileFormat FORMAT = new FileFormat("ARFT", 2);
+    private static final FileFormat FORMAT = new FileFormat("ARFT", 3);
 
     /** The ordinals are part of the file format. */
     private enum RecordType {

@@ -104,6 +104,12 @@ public final class Member {
                 : backup.getRound().term();
     }
 
+    /** Returns whether this member takes part in commits, has every retained entry, and could take over alone. */
+    public boolean isCurrent() {
+        boolean isEstablished = primary != null ? primary.isEstablished() : backup != null && backup.isEstablished();
+        return isEstablished && hasPrimary() && replica.isTrusted() && replica.isEligible() && isHistoryComplete();
+    }
+
     public DiskSpace getDiskSpace() {
         return replica.getDiskSpace();
     }

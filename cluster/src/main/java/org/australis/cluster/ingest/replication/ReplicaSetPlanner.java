@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.placement.RegionTopology;
@@ -24,11 +25,13 @@ public final class ReplicaSetPlanner {
     private static final long FAR_MARGIN_NANOS = 10 * Timestamps.MILLISECOND;
 
     private final ClusterConfig config;
+    private final ClusterConfig activeConfig;
     private final RegionTopology topology;
     private final Map<String, Integer> loads = new HashMap<>();
 
     public ReplicaSetPlanner(ClusterConfig config, RegionTopology topology, CatalogSnapshot snapshot) {
         this.config = config;
+        this.activeConfig = NodeEntry.retainActiveNodes(snapshot, config);
         this.topology = topology;
         snapshot.list(PartitionEntry.KIND).forEach(entry -> addLoad(entry.members()));
     }
@@ -59,7 +62,7 @@ public final class ReplicaSetPlanner {
         List<String> candidates = new ArrayList<>();
         List<String> regions = topology.listRegionsByDistance(homeRegion);
         for (int rank = 0; rank < regions.size() && (rank <= NEAR_REGION_COUNT || includeFarRegions); rank++) {
-            config.listNodeNames(regions.get(rank)).stream()
+            activeConfig.listNodeNames(regions.get(rank)).stream()
                     .sorted(Comparator.comparingInt(node -> loads.getOrDefault(node, 0)))
                     .limit(rank == 0 ? HOME_CANDIDATE_COUNT : rank <= NEAR_REGION_COUNT ? NEAR_CANDIDATE_COUNT : 1)
                     .forEach(candidates::add);
@@ -116,7 +119,8 @@ public final class ReplicaSetPlanner {
     }
 
     private int getHomeMemberCount(String homeRegion) {
-        return Math.min(HOME_MEMBER_COUNT, config.listNodeNames(homeRegion).size());
+        return Math.min(
+                HOME_MEMBER_COUNT, activeConfig.listNodeNames(homeRegion).size());
     }
 
     private int getDefaultSize(String homeRegion) {

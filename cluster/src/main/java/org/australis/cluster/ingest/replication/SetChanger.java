@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
@@ -41,7 +42,7 @@ final class SetChanger {
         this.peers = peers;
     }
 
-    /** For the primary: replaces silent or full members, releases the predecessors, or restores the default set. */
+    /** For the primary: replaces silent, full or draining members, releases the predecessors, or restores the default set. */
     void maintainSet(boolean historyComplete) {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
@@ -57,7 +58,15 @@ final class SetChanger {
             }
         } else if (now >= nextRepairNanos) {
             nextRepairNanos = now + REPAIR_PERIOD_NANOS;
-            if (!createPlanner().isDefaultSet(entry.id().region(), entry.members())) {
+            List<String> drainingMembers = entry.members().stream()
+                    .filter(member -> !NodeEntry.isActive(replica.catalog.getSnapshot(), member))
+                    .toList();
+            if (!drainingMembers.isEmpty()) {
+                // One member leaves per epoch, so a trusted member remains that can take over alone.
+                if (historyComplete) {
+                    proposeChange(entry.members(), drainingMembers.subList(0, 1));
+                }
+            } else if (!createPlanner().isDefaultSet(entry.id().region(), entry.members())) {
                 proposeChange(entry.members());
             } else {
                 replaceFarMember(entry);
@@ -79,6 +88,10 @@ final class SetChanger {
 
     /** Proposes a set of this node and the best others that answer, preferring {@code preferredNodes}. */
     void proposeChange(List<String> preferredNodes) {
+        proposeChange(preferredNodes, List.of());
+    }
+
+    private void proposeChange(List<String> preferredNodes, List<String> excludedNodes) {
         if (catalogFailed) {
             // A proposal that waits for the catalog would evict a member just when a split heals.
             confirmEpoch(() -> nextAttemptNanos = 0);
@@ -92,6 +105,7 @@ final class SetChanger {
         Set<String> nodes = new LinkedHashSet<>(List.of(replica.endpoint.name()));
         nodes.addAll(preferredNodes);
         nodes.addAll(planner.listCandidates(entry.id().region(), recoveryDelay.isSplit()));
+        nodes.removeAll(excludedNodes);
         runExclusively(replica.probeNodes(nodes, Term.NONE), statuses -> {
             if (entry.equals(replica.getEntry())) {
                 List<String> available = nodes.stream()

@@ -161,13 +161,7 @@ public final class StreamCreator {
     private CompletableFuture<List<TableEntry.Stream>> createAtFence(
             CatalogSnapshot snapshot, TableEntry table, TableReaders readers, List<PartitionEntry> newPartitions) {
         long version = table.membershipVersion() + 1;
-        return Futures.collectAll(PartitionCaller.listPartitions(snapshot, tableName).stream()
-                        .map(entry -> caller.call(
-                                entry.id(),
-                                StreamMethods.FENCE,
-                                new StreamMethods.FenceRequest(entry.id(), version),
-                                PartitionCaller.COMMIT_TIMEOUT_NANOS))
-                        .toList())
+        return caller.commitFences(snapshot, tableName, version)
                 .thenCompose(fences -> resolveFence(snapshot, table, readers, newPartitions, fences))
                 .whenComplete((_, error) -> {
                     if (error != null) {

@@ -22,6 +22,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.cluster.NodeOperations;
 import org.australis.lab.cluster.Polling;
 import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
@@ -160,6 +161,9 @@ public final class BenchmarkRun {
                 loadUntil(startTime + options.faultDuration().toNanos());
             }
             case CRASHES -> processFaults.runRandomCrashes(options.faultDuration(), options.seed());
+            case ROLLING_RESTART ->
+                new NodeOperations(client, options.recoveryTimeout(), listener::onProgress)
+                        .restartNodes(cluster, List.of());
             case RESTARTS -> {
                 if (options.restartNodes().isEmpty()) {
                     processFaults.restartEachRole(client, placement);

@@ -22,6 +22,8 @@ public enum Scenario {
     CRASHES(120),
     /** Named nodes, or one node of each role, are killed and restarted in turn. It lasts until the last is back. */
     RESTARTS(0),
+    /** Every node is restarted, each as soon as it is safe to stop. It lasts until the last is back. */
+    ROLLING_RESTART(0),
     /** One region is cut off. */
     REGION_SPLIT(600),
     /** The first half of the regions is cut off from the second. */

@@ -1,0 +1,122 @@
+package org.australis.cluster.admin;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.Futures;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Marks a replaced version as dropped once every replica of its record is durable up to the boundary, which releases its
+ * input and its earlier stages. It deletes the version when the retention of a later one has passed it.
+ */
+public final class VersionCleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionCleaner.class);
+    private static final long PERIOD_NANOS = 3 * Timestamps.SECOND;
+
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
+    private boolean isScheduled;
+
+    /** {@code statusFetcher} returns the fragments of a node. */
+    public VersionCleaner(
+            Scheduler scheduler,
+            Catalog catalog,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.statusFetcher = statusFetcher;
+    }
+
+    /** Starts the cleaner. Every voter runs one, and it has a timer only while a version is pending. */
+    public void start() {
+        catalog.addListener(_ -> scheduleRound());
+        scheduleRound();
+    }
+
+    private void scheduleRound() {
+        if (!isScheduled && !listPendingVersions(catalog.getSnapshot()).isEmpty()) {
+            isScheduled = true;
+            scheduler.schedule(PERIOD_NANOS, this::runRound);
+        }
+    }
+
+    private void runRound() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        Map<String, CompletableFuture<List<FragmentStatus>>> statusesByNode = new HashMap<>();
+        for (QueryEntry version : listPendingVersions(snapshot)) {
+            Futures.addCallbacks(
+                    Futures.collectAll(version.listOutputNodes().stream()
+                                    .map(node -> statusesByNode
+                                            .computeIfAbsent(node, statusFetcher)
+                                            .exceptionally(_ -> List.of()))
+                                    .toList())
+                            .thenCompose(statuses -> cleanVersion(
+                                    snapshot,
+                                    version,
+                                    statuses.stream()
+                                            .flatMap(List::stream)
+                                            .filter(status -> status.queryId() == version.id()
+                                                    && status.stage()
+                                                            == version.stages().size() - 1)
+                                            .toList())),
+                    _ -> {},
+                    error -> LOG.debug("Cannot clean up query {}: {}", version.name(), error.getMessage()));
+        }
+        isScheduled = false;
+        scheduleRound();
+    }
+
+    private CompletableFuture<Boolean> cleanVersion(
+            CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs) {
+        Transaction transaction = Transaction.create();
+        if (!version.dropped()
+                && version.span().to() != Timestamps.END
+                && outputs.stream()
+                                .filter(output -> isComplete(version, output))
+                                .count()
+                        == version.listOutputNodes().size()) {
+            transaction.put(QueryEntry.KIND, version.name(), version.markDropped());
+        }
+        if (outputs.stream().anyMatch(output -> hasExpiredStart(version, output))) {
+            version.listVersions(snapshot).stream()
+                    .filter(earlier -> earlier.id() < version.id())
+                    .forEach(earlier -> transaction.delete(QueryEntry.KIND, earlier.name()));
+        }
+        transaction.requireUnchanged(snapshot, QueryEntry.KIND, version.name());
+        return transaction.puts().isEmpty() && transaction.deletes().isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : catalog.submit(transaction);
+    }
+
+    private static boolean isComplete(QueryEntry version, FragmentStatus output) {
+        return Math.max(output.checkpointTime(), version.computeRecordStart())
+                >= version.span().to();
+    }
+
+    private static boolean hasExpiredStart(QueryEntry version, FragmentStatus output) {
+        return output.stableFrontier() != Timestamps.END
+                && Timestamps.subtract(output.stableFrontier(), version.retentionNanos())
+                        > version.computeRecordStart();
+    }
+
+    private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
+        return snapshot.list(QueryEntry.KIND).stream()
+                .filter(version -> !version.dropped())
+                .filter(version -> version.span().to() != Timestamps.END
+                        || (version.retentionNanos() != Timestamps.END
+                                && version.listVersions(snapshot).size() > 1))
+                .toList();
+    }
+}

@@ -1,0 +1,38 @@
+# Draining, removing and restarting nodes
+
+## When is a replica current?
+
+The check that a node is safe to stop must compare replicas whose reports are taken at different moments, while event time
+runs at any speed. A tolerance in event time is wrong for a replay and for a paused input. The reported state is not enough
+either: a replica that is copying a peer can be `stable` at an old frontier. The check takes two reports 500 ms apart, and
+requires a survivor's second one to have reached every replica's first.
+
+For ingest, one trusted member with all rows is enough for safety. The check requires all other members to be current,
+because a commit needs every member, and a second interruption during a set change lengthens the gap in acknowledgements.
+
+## Drain
+
+A drain is one catalog entry, with no coordinator that could fail. The region monitors move fragments as they do for load, and
+an ingest primary proposes a set without the node. The alternative, to stop the node and wait for its replacement, runs on one
+replica less for over 60 s and loses a fragment that has one replica.
+
+- One ingest member leaves per epoch, and only when the history is complete. A primary may exclude itself, since a trusted
+  backup then takes over alone.
+- A move ends when the new replica has a checkpoint, and a fragment without input never writes one. Such a move ends when
+  every replica reports that it is at its start.
+
+## Removal
+
+Certificates name nodes and cannot be withdrawn, so removal is a catalog state that the handshake checks. It takes effect
+without a restart. Nodes look up the region of every replica in `cluster.yaml`, so one that omits a node with replicas would
+fail; `init --update` asks the cluster first. A removed node that still runs has a stale catalog, so the node commands
+require a synchronized one.
+
+Changing the set of voters was left out. It is read from `cluster.yaml` at each start by the founding, watch and coordinator
+logic, and replacing a voter's machine already works through the empty-disk path.
+
+## Adding a node
+
+The first trial on real processes kept `ingest` and `subscribe` running with the old `cluster.yaml`. When a drain moved replicas to
+the new node, dialing it threw in the session layer's shared timer on every attempt. The simulated network knows every process,
+so no simulation had shown this. An unknown node is now a failed direct connection, and the ordinary relay reaches it.

@@ -1,0 +1,90 @@
+package org.australis.lab.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.australis.client.AustralisClient;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.NodeMethods;
+
+/** The operations on nodes that wait for the cluster. Each wait reports its progress and fails after the timeout. */
+public final class NodeOperations {
+    private static final long POLL_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
+
+    private final AustralisClient client;
+    private final Duration timeout;
+    private final Consumer<String> progressListener;
+
+    public NodeOperations(AustralisClient client, Duration timeout, Consumer<String> progressListener) {
+        this.client = client;
+        this.timeout = timeout;
+        this.progressListener = progressListener;
+    }
+
+    public void waitUntilSafeToStop(List<String> nodes) {
+        waitUntilEmpty(() -> client.checkStop(nodes), "not safe to stop " + String.join(", ", nodes));
+    }
+
+    /** Returns when the node holds no replica. After a timeout, the cluster continues to drain it. */
+    public void drainNode(String name) {
+        client.setNodeState(name, NodeMethods.NodeState.DRAINING);
+        waitUntilEmpty(
+                () -> client.listNodes().stream()
+                        .filter(node -> node.name().equals(name))
+                        .flatMap(node -> node.replicas().stream())
+                        .toList(),
+                name + " is still draining");
+    }
+
+    /** Restarts each node when it is safe to stop and the previous one is ready. An empty list stands for all nodes. */
+    public void restartNodes(LocalCluster cluster, List<String> names) throws IOException {
+        List<String> nodes = names.isEmpty() ? interleaveRegions(cluster.getConfig()) : names;
+        for (int index = 0; index < nodes.size(); index++) {
+            String name = nodes.get(index);
+            waitUntilSafeToStop(List.of(name));
+            progressListener.accept("restarting " + name + " (" + (index + 1) + " of " + nodes.size() + ")");
+            cluster.restartNode(name);
+            cluster.waitUntilNodeListens(name);
+            waitUntilEmpty(
+                    () -> client.getStatus().nodes().stream()
+                            .filter(node -> node.name().equals(name) && !node.ready())
+                            .map(ClusterStatus.NodeStatus::name)
+                            .toList(),
+                    "not ready");
+        }
+    }
+
+    /** A region then has time to restore its replica sets and to compile code between two of its restarts. */
+    private static List<String> interleaveRegions(ClusterConfig config) {
+        return config.nodes().stream()
+                .sorted(Comparator.comparingInt(
+                        node -> config.listNodeNames(node.region()).indexOf(node.name())))
+                .map(ClusterConfig.Node::name)
+                .toList();
+    }
+
+    private void waitUntilEmpty(Supplier<List<String>> pendingSupplier, String description) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        String lastProgress = "";
+        for (List<String> pending = pendingSupplier.get(); !pending.isEmpty(); pending = pendingSupplier.get()) {
+            if (System.nanoTime() >= deadlineNanos) {
+                throw new AustralisException(
+                        AustralisException.Code.CONFLICT, description + ":\n  " + String.join("\n  ", pending));
+            }
+            String progress = description + ": " + pending.getFirst()
+                    + (pending.size() > 1 ? ", and " + (pending.size() - 1) + " more" : "");
+            if (!progress.equals(lastProgress)) {
+                progressListener.accept(progress);
+                lastProgress = progress;
+            }
+            LockSupport.parkNanos(POLL_PERIOD_NANOS);
+        }
+    }
+}

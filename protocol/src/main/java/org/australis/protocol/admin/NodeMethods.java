@@ -1,0 +1,43 @@
+package org.australis.protocol.admin;
+
+import java.util.List;
+import org.australis.protocol.rpc.RpcMethod;
+import org.australis.protocol.security.Permission;
+
+/** The calls that take nodes out of service. Every node serves them. */
+public final class NodeMethods {
+    public static final RpcMethod<StopRequest, StopCheck> CHECK_STOP =
+            new RpcMethod<>("check_node_stop", StopRequest.class, StopCheck.class, Permission.STATUS);
+    public static final RpcMethod<AdminMethods.Ping, NodeList> LIST_NODES =
+            new RpcMethod<>("list_nodes", AdminMethods.Ping.class, NodeList.class, Permission.STATUS);
+
+    /** Idempotent. */
+    public static final RpcMethod<StateRequest, NodeDescription> SET_STATE =
+            new RpcMethod<>("set_node_state", StateRequest.class, NodeDescription.class, Permission.ADMIN);
+
+    private NodeMethods() {}
+
+    /** Whether a node may hold replicas. */
+    public enum NodeState {
+        ACTIVE,
+        /** Its replicas move to other nodes, and it gets no new ones. */
+        DRAINING,
+        /** It holds no replica, and the other nodes refuse its connections. The state is final. */
+        REMOVED
+    }
+
+    /** The nodes that would be stopped together. */
+    public record StopRequest(List<String> nodes) {}
+
+    /** The reasons why the nodes must not be stopped now. It is safe to stop them if there is none. */
+    public record StopCheck(List<String> reasons) {}
+
+    /** Changes the state of one node. */
+    public record StateRequest(String node, NodeState state) {}
+
+    /** {@code replicas} names the fragments and ingest partitions of which the catalog assigns the node a copy. */
+    public record NodeDescription(String name, String region, NodeState state, boolean voter, List<String> replicas) {}
+
+    /** The nodes in the configuration of the node that answers. */
+    public record NodeList(List<NodeDescription> nodes) {}
+}

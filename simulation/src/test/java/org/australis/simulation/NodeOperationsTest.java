@@ -1,0 +1,130 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.australis.core.time.Timestamps.MILLISECOND;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.australis.core.config.ClusterConfig;
+import org.australis.protocol.admin.NodeMethods.NodeState;
+import org.australis.simulation.workload.InputData;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+
+class NodeOperationsTest {
+    @Test
+    void allMembersOfAPartitionAreDrainedWhileDataFlows() {
+        Simulation simulation = new Simulation(
+                1,
+                Scenarios.THREE_REGIONS,
+                List.of(Scenarios.PIPELINE, QuerySpec.of(QueryTemplate.TUMBLE, "replicas = 1", "regions = 'r1'")));
+        SimulatedCluster cluster = simulation.getCluster();
+        List<String> members = cluster.listMembers(InputData.EVENTS, "r1");
+
+        members.forEach(node -> setState(cluster, node, NodeState.DRAINING));
+        members.forEach(node -> waitUntilDrained(simulation.getWorld(), cluster, node));
+        simulation.createQuery(
+                QuerySpec.of(QueryTemplate.TOP_N, "placement = 'staged'", "regions = 'r1'", "start = 'earliest'"));
+
+        assertThat(members).allMatch(node -> listReplicas(cluster, node).isEmpty());
+        members.stream()
+                .filter(node -> !cluster.getConfig().catalogVoters().contains(node))
+                .forEach(node -> simulation.getWorld().getProcess(node).eraseDisk());
+        simulation.runFor(10 * SECOND);
+        Scenarios.assertStableAndCurrent(simulation);
+        simulation.verify();
+    }
+
+    @Test
+    void rollingRestartThatWaitsForTheCheckKeepsEveryPromise() {
+        Simulation simulation = Scenarios.startMixedLoad(2);
+        for (ClusterConfig.Node node : simulation.getCluster().getConfig().nodes()) {
+            waitUntilSafe(simulation.getWorld(), simulation.getCluster(), node.name());
+            simulation.getWorld().getProcess(node.name()).crash();
+            simulation.runFor(SECOND);
+            simulation.getWorld().getProcess(node.name()).restart();
+        }
+        simulation.verify();
+    }
+
+    @Test
+    void checkNamesWhatWouldLoseItsLastCurrentReplica() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(3, 1);
+        SimulatedCluster cluster = script.cluster;
+        RecordReader reader = script.createQuery("amounts", "regions = 'r1,r3'", "SELECT amount FROM readings");
+        List<String> replicas = cluster.listReplicas("amounts", -1);
+        script.commitSegment(1, 0, 10);
+        waitUntilSafe(script.world, cluster, replicas.getFirst());
+
+        assertThat(checkStop(cluster, replicas)).anyMatch(reason -> reason.startsWith("fragment amounts/stage-1"));
+        assertThat(checkStop(cluster, List.of("r1-n1", "r3-n1"))).anyMatch(reason -> reason.contains("1 of 3 voters"));
+        List<String> members = cluster.listMembers(ScriptedCluster.READINGS, "r1");
+        assertThat(checkStop(cluster, members)).anyMatch(reason -> reason.startsWith("ingest partition readings/r1"));
+
+        script.commitSegment(1, 10, 20, new ScriptedCluster.Reading(15, 1));
+        script.waitUntilStable(reader, 20);
+        script.world.getProcess(replicas.getLast()).pause();
+        assertThat(checkStop(cluster, replicas.subList(0, 1)))
+                .anyMatch(reason -> reason.startsWith("fragment amounts"));
+        script.world.getProcess(replicas.getLast()).resume();
+        waitUntilSafe(script.world, cluster, replicas.getFirst());
+    }
+
+    @Test
+    void nodeIsRemovedOnlyWhenDrained() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(4, 1);
+        SimulatedCluster cluster = script.cluster;
+        RecordReader reader = script.createQuery("amounts", "replicas = 5", "SELECT amount FROM readings");
+
+        assertThatThrownBy(() -> setState(cluster, "r1-n1", NodeState.REMOVED)).hasMessageContaining("catalog voter");
+        assertThatThrownBy(() -> setState(cluster, "r1-n2", NodeState.REMOVED)).hasMessageContaining("drain it first");
+        assertThat(listReplicas(cluster, "r1-n2")).hasSize(2);
+        setState(cluster, "r1-n2", NodeState.DRAINING);
+        assertThatThrownBy(() -> setState(cluster, "r2-n1", NodeState.DRAINING)).hasMessageContaining("active nodes");
+        waitUntilDrained(script.world, cluster, "r1-n2");
+        setState(cluster, "r1-n2", NodeState.REMOVED);
+        script.world.getProcess("r1-n2").crash();
+
+        assertThatThrownBy(() -> setState(cluster, "r1-n2", NodeState.ACTIVE)).hasMessageContaining("has been removed");
+        script.commitSegment(1, 0, 10, new ScriptedCluster.Reading(5, 7));
+        script.waitUntilStable(reader, 10);
+        assertThat(reader.formatStableValues()).containsExactly("[7.0]");
+    }
+
+    private static void setState(SimulatedCluster cluster, String node, NodeState state) {
+        cluster.await(cluster.getAdmin().setNodeState(node, state));
+    }
+
+    private static List<String> checkStop(SimulatedCluster cluster, List<String> nodes) {
+        return cluster.await(cluster.getAdmin().checkStop(nodes)).reasons();
+    }
+
+    private static List<String> listReplicas(SimulatedCluster cluster, String name) {
+        return cluster.await(cluster.getAdmin().listNodes()).nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow()
+                .replicas();
+    }
+
+    private static void waitUntilSafe(SimulatedWorld world, SimulatedCluster cluster, String node) {
+        waitUntilEmpty(world, () -> checkStop(cluster, List.of(node)), 20 * SECOND);
+    }
+
+    private static void waitUntilDrained(SimulatedWorld world, SimulatedCluster cluster, String node) {
+        waitUntilEmpty(world, () -> listReplicas(cluster, node), 120 * SECOND);
+    }
+
+    private static void waitUntilEmpty(
+            SimulatedWorld world, Supplier<List<String>> pendingSupplier, long timeoutNanos) {
+        long deadline = world.getTime() + timeoutNanos;
+        for (List<String> pending = pendingSupplier.get(); !pending.isEmpty(); pending = pendingSupplier.get()) {
+            assertThat(world.getTime()).as("%s", pending).isLessThan(deadline);
+            world.runFor(200 * MILLISECOND);
+        }
+    }
+}
