@@ -65,3 +65,18 @@ exists before its new stream does, and a query name can be reused.
 On 36 real processes, on a shared machine with a load average near 80, the 200 Sky Watch queries were committed in under
 11 s, but the client reported a failure. Event loops stalled for up to 4.8 s right after the commit, and the session
 timed out. Resending is not safe, so a script now has an id, and the client asks the same node for its outcome.
+
+## A thousand nodes
+
+Every node watched two voters, so a voter's connections grew with the cluster: 400 at 1,000 nodes. Watches now form a tree in
+each region. Each starting node's empty transaction also made a new version, which every other node stored; it no longer does.
+
+`LargeClusterTest` runs whole nodes without queries, and counts the frames that each sends per second of simulated time:
+
+| Nodes | Mean | Largest |
+|---|---|---|
+| 144 | 7.3 | 40 |
+| 1,008 | 7.4 | 52, at a voter that is also a parent |
+
+Both leave out the 12 monitors, which ping each node of their region and so grow with its size: about 210 frames a second with 84
+nodes. The voters also serve one request per node at its start, and `status` asks every node.

@@ -56,3 +56,23 @@ late rows. With 512 MiB and pre-touched pages it took 11 s, with none; that run 
 
 Lowering the bytes read per connection and poll was meant to protect live frames from backlog. The new line was overridden
 by an existing one, so the run that seemed to show it doing harm measured only noise.
+
+## Later: the AOT cache, and C2 again
+
+The heap is now 256 MiB at every size; see [node-heap.md](node-heap.md).
+
+CPU time of a restarted ingest member with 170 queries, until it is ready. The machine was saturated, so wall times say nothing.
+
+| Options | CPU-seconds |
+|---|---|
+| Pre-touched heap | 4.5, 3.8, 3.8 |
+| No pre-touching | 3.2, 3.3; a third run timed out |
+| With the AOT cache | 2.5, 2.8, 2.5 |
+
+The cache holds classes, not code, so compilation remains: a fifth of all CPU while queries are deployed. Another 7% was
+evaluating each query's site predicate once per stream; it is now evaluated once per site.
+
+C2 with limited inlining (`-XX:MaxInlineLevel=6 -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000`) no longer makes 36 nodes collapse.
+In one run each, it took 19 cores at first, 8.0 after 35 s and 6.7 after 80 s, against 8.3 with C1. In one thread, the operators of
+all queries take 0.71 cores with C2 and 1.54 with C1. C1 stays the default where nodes share cores, because a restart or a first fault
+would repeat the compilation when the machine has no CPU to spare; that was not measured.

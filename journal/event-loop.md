@@ -83,3 +83,29 @@ resident.
 - A pause posted on the loop could overtake a resume posted from another thread. The loop now applies the latest value.
 - `bind` is asynchronous in Netty even on the loop's thread, so `listen` returned before the port was open. It now runs
   Netty's tasks until the bind has finished.
+
+## Wake-ups with 300 processes
+
+With 300 processes on 32 threads, no cache survives between two turns, and a turn that does almost nothing costs 100 µs or more.
+These are single runs of `healthy` on a machine that other work kept saturated, which inflates CPU time.
+
+| Version | Nodes' cores | Switches to a loop thread, per second | An idle node |
+|---|---|---|---|
+| [Packed placement](placement.md) without the cost of an idle node, no AOT cache, emulator at the nodes' priority | 24, never stable | | |
+| With all three changed | 16.7, stable after 20 s | 53,000 | 0.009 |
+| With the changes below | 13.7, stable from the start | 40,000 | 0.005 |
+| With no poll on idle nodes, tighter packing and a [larger young generation](node-heap.md) | 12.7 | 34,000 | 0.003 |
+
+The first run shows a feedback loop of the set-up itself. With 245 runnable threads the emulator got 0.5 of the 1.7 cores that it
+needs, so links went silent and were replaced, which cost more CPU. Nodes now run at a lower priority.
+
+The third row's changes were not measured separately:
+
+- The loop slept 5 ms after every turn and then waited in `epoll`, which is two wake-ups per event on a quiet node. It now has a
+  budget of one wake-up per 6 ms with a burst of three, and sleeps only when that is used up.
+- Repeating timers fire on a common 50 ms grid. A node with only `CONTROL` connections ticks every 350 ms.
+- The 8-stage queries emit only 50 ms after a multiple of 500 ms, but their inner joins kept them on every boundary. The grid is now
+  derived from the last window alone and has a phase, so all their stages run 4 times a second instead of 20.
+- Each SUnion of a scan read 250 streams at every arrival and commit. They share a list of the distinct frontiers.
+
+Attaching a profiler to 50 running nodes overloaded the cluster, twice. Load it at start instead.

@@ -18,8 +18,46 @@ The rules are filters in order of importance, and a filter that would leave no n
 special cases. A weighted score was not built, because enough load would outweigh a safety rule. Round trips within 10%
 plus 3 ms count as equal; otherwise measurement noise, not load, would choose between the two neighbours of a region.
 
-Load counts feeds, not rows, since the planner has no statistics and messages cost more than rows. With 200 queries on 36
-or 300 nodes, every node is used and the estimated loads differ by at most two fragments that read all regions.
+Load counts feeds, not rows, since the planner has no statistics and messages cost more than rows. The first version
+spread that load evenly over all nodes; the next section replaces it.
+
+## Packing
+
+A connection carries a frame per boundary, or 10 heartbeats a second, however many feeds share it. Frames took a quarter of
+the CPU on 36 nodes. Spread evenly over 300 nodes, the 400 first-stage replicas would need about 4,000 connections, and each
+would wake a process whose caches are cold: an idle node cost 0.009 cores, and one with four thin fragments 0.05.
+
+| Option | Verdict |
+|---|---|
+| A gateway node per region that forwards all feeds | One more hop and one more failure to hedge, and the fan-out inside the region remains. Not built. |
+| Charge a candidate node for the connections that it lacks, and for being idle | Chosen. No protocol changes, and queries that prefer the same ingest members gather by themselves. |
+
+These are placements of the 200 Sky Watch queries, counted without running them:
+
+| Nodes | Cost of a connection | Cost of an idle node in choosing a `staged` chain's region | Nodes with replicas | Scan connections | Connections between stages |
+|---|---|---|---|---|---|
+| 36 | 0 | | 36 | 814 | 278 |
+| 36 | 3 | | 36 | 491 | 248 |
+| 300 | 2 | 0 | 134 | 740 | 440 |
+| 300 | 3 | 0 | 124 | 628 | 388 |
+| 300 | 3 (chosen) | 96 (chosen) | 108 | 556 | 360 |
+
+Wrong guesses:
+
+- That the cost of connections alone would pack the chains. It used 246 nodes: chains that start on different nodes need new
+  connections wherever they go, so the idle node wins. Hence the cost of using an idle node.
+- That all first stages weigh the same. The 100 replicas that merge large partial aggregates went to 12 nodes, and they all
+  work in the same millisecond. A pane of 1 s or more now triples the estimate. The table predates that.
+
+## Moves by measured load
+
+Packing by estimates needs a correction by measurement. A lane's foreground steps are timed, and the region's monitor moves
+replicas with the mechanism that replaces lost ones. Redo is not counted, so a correction moves nothing. The hot replica moves
+rather than its neighbours, which is one move instead of ten. The condition that it must find less than half as much other work
+makes the sum of squared loads fall with each move, so replicas cannot oscillate.
+
+A site whose rate saturates its region's scans still delays every query that reads that region, because scans run only on
+the ingest members. Spreading them needs non-voting followers of the log, which were not built.
 
 ## Budget
 

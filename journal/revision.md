@@ -29,3 +29,8 @@ the tentative cursor. So its cost shows in the plain `region-split` benchmark. F
 
 A consumer keeps one version of each span: the one that lacks the least input. It cannot merge two replicas' different
 partial views. The relay usually gives connected replicas the same view.
+
+## Starvation by an input that is always late
+
+A backlog revision could start only at a periodic check that found no live change. With one site 2.5 s late, every check found one,
+and another region's backlog was not revised within 15 s in 3 of 12 seeds. It now also starts when a live revision ends.

@@ -20,9 +20,8 @@ final class NodeProcessOptions {
             names = "--heap",
             paramLabel = "SIZE",
             converter = Converters.MebibytesConverter.class,
-            description = "The heap of each node. Default: 512m for up to 64 nodes, else 256m.")
-    @Nullable
-    Integer heapMebibytes;
+            description = "The heap of each node. Default: 256m.")
+    int heapMebibytes = LocalClusterOptions.DEFAULT_HEAP_MEBIBYTES;
 
     @Option(names = "--jvm-option", paramLabel = "OPTION", description = "An option for each node's JVM. Repeatable.")
     List<String> jvmOptions = new ArrayList<>();
@@ -38,9 +37,7 @@ final class NodeProcessOptions {
                 nodesPerRegion,
                 profile,
                 uplinkBitsPerSecond,
-                heapMebibytes != null
-                        ? heapMebibytes
-                        : LocalClusterOptions.chooseHeapMebibytes(regionCount * nodesPerRegion),
+                heapMebibytes,
                 jvmOptions,
                 tls);
     }

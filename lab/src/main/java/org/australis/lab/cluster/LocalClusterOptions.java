@@ -25,7 +25,7 @@ public record LocalClusterOptions(
         int heapMebibytes,
         List<String> jvmOptions,
         boolean tls) {
-    private static final int MAX_SMALL_NODE_COUNT = 64;
+    
     public static final int DEFAULT_HEAP_MEBIBYTES = 256;
     public static final long DEFAULT_UPLINK_BITS_PER_SECOND = 10_000_000_000L;
 
@@ -100,8 +100,5 @@ public record LocalClusterOptions(
         return new ClusterConfig(nodes, VoterSelector.selectVoters(nodes), socksPorts);
     }
 
-    /** The nodes of a small cluster each run more fragments. See journal/cold-start-and-overload.md. */
-    public static int chooseHeapMebibytes(int nodeCount) {
-        return nodeCount <= MAX_SMALL_NODE_COUNT ? 2 * DEFAULT_HEAP_MEBIBYTES : DEFAULT_HEAP_MEBIBYTES;
-    }
+    
 }

@@ -1,0 +1,28 @@
+# A node's heap of 256 MiB
+
+## Problem
+
+300 pre-touched heaps take 75 GiB, although over half of the nodes are idle. Without pre-touching, and with a young generation of
+51 MiB, an ingest member's log showed two other problems. The figures are from single runs on a saturated virtual machine.
+
+- A young collection took 30 to 200 ms until the old generation had been filled once, and 5 ms afterwards. The difference is page
+  faults, which the hypervisor makes slow.
+- Each collection promoted 6 MiB, so a full collection of over 100 ms came twice a minute. A commit needs three members and most
+  queries need all regions, so some pause would delay about a tenth of all boundaries.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A young generation of 7/16 of the heap, with survivor spaces of 22 MiB | Caches, live history and open panes die young. The heap after a collection stays near 42 MiB. Full collections in a run of under a minute fell from 48 to 9. Chosen. |
+| Pre-touch on a background thread, once a node runs or reads a scan | Young collections take 5 to 27 ms under load. A restart no longer waits for the pages. Chosen. |
+| Raise the threshold of code cache collections | Removed 73 full collections of 190 ms on average. Chosen. |
+
+The price is memory: 300 nodes take 56 to 61 GiB instead of 40, because idle nodes fill their larger young generations too.
+
+## Failed
+
+At first the pre-touching ran at full speed. About 90 nodes did so at the moment of deployment, and in that run ingest members went
+silent for 2 s and were replaced, two of them by a node in a distant region. That raised the median latency from about 270 to 380 ms
+for good, because nothing replaced a far member. The thread now pauses for four fifths of the time, and a primary replaces a far
+member when a near one answers.
