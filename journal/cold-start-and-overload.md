@@ -61,7 +61,7 @@ by an existing one, so the run that seemed to show it doing harm measured only n
 
 The heap is now 256 MiB at every size; see [node-heap.md](node-heap.md).
 
-CPU time of a restarted ingest member with 170 queries, until it is ready. The machine was saturated, so wall times say nothing.
+CPU time of a restarted ingest member under the Sky Watch queries other than `transient_alert`, until it is ready. The machine was saturated, so wall times say nothing.
 
 | Options | CPU-seconds |
 |---|---|

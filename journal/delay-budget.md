@@ -8,7 +8,7 @@ Eight stages share a bound of 3 s. Each may have to wait for missing input.
 
 | Option | Verdict |
 |---|---|
-| Split the bound evenly | 375 ms per stage, so any longer hiccup turns output tentative. Not built. |
+| Split the bound evenly | Expected to turn output tentative after 375 ms. Measured below. |
 | End-to-end deadlines from wall-clock origins | Needs synchronized clocks. |
 | End-to-end deadlines from a carried age | The starting design. An age misses the time that a frame waits in a paused receiver's socket. |
 | End-to-end deadlines from a carried origin, converted between monotonic clocks by each connection's offset | Chosen. It includes all queueing. |
@@ -24,3 +24,20 @@ Figures are from `bench skywatch --scenario region-split` at full rate on 36 nod
   at up to 3.87 s. A scan gains nothing by waiting, since its consumer holds tentative input anyway. With scans at half
   their budget and a slack of a fifth of the bound, the worst row at the cut came at 2.47 s. The two were changed together.
 - The price: an outage is hidden for about 2.2 s of a 3 s bound, not 2.55 s.
+
+## An even split, measured
+
+Commit e1ac1f0 has it behind `-Daustralis.evenBudget=true`: the scan and each stage get an equal share, and a stage's deadline is the
+sum of the shares up to it. A timer per stage that starts on arrival, as in Borealis, was not built.
+
+| | End to end | Even |
+|---|---|---|
+| 8 stages, a 6 s `region-split`: worst latency | 1,343 ms | 1,339 ms |
+| The same run: tentative spans; those before the fault | 2,710; 0 | 2,788; 0 |
+| 4 stages in the simulation: longest hidden outage of one region, three seeds | 1.4, 1.3, 1.2 s | 1.2, 1.5, 1.2 s |
+
+The first two rows are one run each of the 30 `transient_alert` queries on 36 nodes at 200,000 tuples/s, side by side on a shared machine.
+
+Wrong guess: that the even split would hide much less. A stage holds tentative input until its own deadline, so an early stage that gives
+up is corrected before the last one shows it. The two tie. End-to-end deadlines stay, because an even share leaves the scan about 250 ms
+whatever the links are, and each missed deadline forks lanes whose output is thrown away.

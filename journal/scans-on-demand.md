@@ -15,8 +15,8 @@ about 90 MB/s.
 | A scan is a function of the ingest log, run on request by any member; the consumer spools | Chosen. |
 
 Live segments are pushed without a guarantee, and a consumer fetches each gap. So a slow consumer holds no memory at the
-producer, and failover, restart and correction use one mechanism. Stages take both copies of their thin inputs. A hedged
-subscription for those was not built.
+producer, and failover, restart and correction use one mechanism. Stages take both copies of their thin inputs. See the
+comparison below.
 
 ## Making the recomputation fast
 
@@ -40,3 +40,35 @@ Wrong guess: that ordering background work by event time would be enough to make
 
 [one-redo-per-fragment.md](one-redo-per-fragment.md) removes the second chain's recomputation, [spool-quota.md](spool-quota.md)
 bounds the spool, and [backlog-priority.md](backlog-priority.md) replaces the pacing.
+
+## Hedged subscription against all replicas, between stages
+
+Commit e1ac1f0 has the hedged form behind `-Daustralis.hedgeStages=true`: a stage reads its own chain, and adds the other after silence.
+These are single runs of the 30 `transient_alert` queries on 36 nodes at 200,000 tuples/s, with 30 s of faults. The two variants ran side
+by side on a shared machine.
+
+| | All replicas | Hedged |
+|---|---|---|
+| `lossy`: p99 and worst latency | 475 and 557 ms | 494 and 618 ms |
+| `crashes`: p99 and worst latency | 2,286 and 2,334 ms | 2,273 and 2,375 ms |
+| `crashes`: tentative spans | 1,639 | 2,389 |
+| WAN traffic without faults | 13.2 MB/s | 11.6 MB/s |
+
+With 36 nodes every victim is also an ingest member, and the wait for commits hides any difference in latency. Hedging saves 1.6 MB/s and
+gives 46% more tentative spans, so stages keep reading all replicas.
+
+## Pre-aggregation against shipping shared input
+
+Shipping was not built; this is arithmetic on measured sizes. Encoded, one copy of 10 s of traffic has these rates:
+
+| | MB/s |
+|---|---|
+| The raw input | 18.4 |
+| Scans of `sky_hotspot`, 30 queries | 26.1 |
+| Scans of `site_cluster`, 24 queries | 4.5 |
+| All other scans, 146 queries | 6.4 |
+
+Pre-aggregating costs 11/12 of 32.5 MB/s per chain of the global queries, so 60 MB/s. Shipping costs 16.9 MB/s per region that hosts a
+chain: 34 MB/s for two, 203 for all twelve. It wins only with three such regions or fewer, and only for `sky_hotspot`, whose groups are
+nearly as many as its rows: 14 MB/s in all. In return both chains would repeat the scans, on the nodes of two regions, also in a
+correction. CPU is the scarcer resource, so scans stay at the sources.

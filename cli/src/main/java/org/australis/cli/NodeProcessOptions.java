@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.wan.WanProfile;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that {@code cluster up} and {@code bench skywatch} share, as a mixin. */
@@ -33,12 +32,6 @@ final class NodeProcessOptions {
 
     LocalClusterOptions createClusterOptions(int regionCount, int nodesPerRegion, WanProfile profile) {
         return new LocalClusterOptions(
-                regionCount,
-                nodesPerRegion,
-                profile,
-                uplinkBitsPerSecond,
-                heapMebibytes,
-                jvmOptions,
-                tls);
+                regionCount, nodesPerRegion, profile, uplinkBitsPerSecond, heapMebibytes, jvmOptions, tls);
     }
 }

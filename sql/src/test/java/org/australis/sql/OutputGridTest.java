@@ -1,13 +1,15 @@
 package org.australis.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import org.australis.core.time.Timestamps;
-import org.australis.sql.statement.Placement;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.australis.core.time.TimeGrid;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.OutputGrid;
+import org.australis.sql.statement.Placement;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 class OutputGridTest {
     private static final String DELAYED_WINDOWS = """
             WITH isolated AS (
@@ -33,7 +35,9 @@ class OutputGridTest {
     @ParameterizedTest
     @EnumSource
     void joinAfterTheWindowsNeedsEveryBoundary(Placement placement) {
-        String select = "SELECT b.k FROM counts c JOIN b ON b.ts BETWEEN c.window_end AND c.window_end + INTERVAL '1' SECOND";
-        assertThat(OutputGrid.find(TestTables.planQuery(DELAYED_WINDOWS + select, placement, 1))).isEqualTo(TimeGrid.FINEST);
+        String select =
+                "SELECT b.k FROM counts c JOIN b ON b.ts BETWEEN c.window_end AND c.window_end + INTERVAL '1' SECOND";
+        assertThat(OutputGrid.find(TestTables.planQuery(DELAYED_WINDOWS + select, placement, 1)))
+                .isEqualTo(TimeGrid.FINEST);
     }
 }

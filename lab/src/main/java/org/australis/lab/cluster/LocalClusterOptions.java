@@ -25,7 +25,7 @@ public record LocalClusterOptions(
         int heapMebibytes,
         List<String> jvmOptions,
         boolean tls) {
-    
+
     public static final int DEFAULT_HEAP_MEBIBYTES = 256;
     public static final long DEFAULT_UPLINK_BITS_PER_SECOND = 10_000_000_000L;
 
@@ -99,6 +99,4 @@ public record LocalClusterOptions(
         }
         return new ClusterConfig(nodes, VoterSelector.selectVoters(nodes), socksPorts);
     }
-
-    
 }
