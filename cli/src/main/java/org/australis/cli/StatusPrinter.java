@@ -146,8 +146,8 @@ final class StatusPrinter {
 
     private static List<String> formatFragment(FragmentStatus fragment) {
         return List.of(
-                String.valueOf(fragment.stage() + 1),
-                String.valueOf(fragment.partition() + 1),
+                String.valueOf(fragment.stage()),
+                String.valueOf(fragment.partition()),
                 fragment.node(),
                 formatState(fragment.state(), fragment.correction()),
                 Timestamps.format(fragment.stableFrontier()),

@@ -32,6 +32,10 @@ class RegionLifecycleTest {
         simulation.runFor(REPLACEMENT_TIMEOUT_NANOS);
         assertReplicaRegions(simulation, "r1", "r2");
         Scenarios.assertStableAndCurrent(simulation);
+        // The replica in r1 may be on a voter, and the catalog needs two of its three voters' disks.
+        getNode(simulation, "r3-n1").restart();
+        simulation.runFor(10 * SECOND);
+        assertReplicaRegions(simulation, "r1", "r2");
         // Only the replacement has the record from here on.
         getNode(
                         simulation,

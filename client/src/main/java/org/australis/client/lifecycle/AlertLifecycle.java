@@ -11,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -56,12 +57,23 @@ public final class AlertLifecycle {
         for (int count = reader.readCount(MAX_CLOSED_ID_COUNT); count > 0; count--) {
             lifecycle.closedIds.putAndMoveToLast(reader.readLong(), reader.readBoolean());
         }
-        AlertRow.listRows(BatchCodec.read(reader), lifecycle.keyColumns).forEach(lifecycle.tentativeRows::addRow);
-        for (AlertRow row : AlertRow.listRows(BatchCodec.read(reader), lifecycle.keyColumns)) {
+        lifecycle.readRows(reader).forEach(lifecycle.tentativeRows::addRow);
+        for (AlertRow row : lifecycle.readRows(reader)) {
             lifecycle.openAlerts.put(row.id(), row);
             lifecycle.scheduleWithdrawalIfAbsent(row.id());
         }
         return lifecycle;
+    }
+
+    private List<AlertRow> readRows(WireReader reader) {
+        Batch rows = BatchCodec.read(reader);
+        if (rows.rowCount() == 0) {
+            return List.of();
+        }
+        if (keyColumns.stream().anyMatch(column -> column < 0 || column >= rows.columns().length)) {
+            throw AustralisException.corrupt("the stored alerts lack one of the key columns " + keyColumns);
+        }
+        return AlertRow.listRows(rows, keyColumns);
     }
 
     /** Writes the whole state. The caller's format versions it. */
