@@ -22,3 +22,6 @@ CPU.
 One bug was found by reading, and the generator cannot find it, because its orders are total. A full join is a left join plus an
 anti-join, and each grouping set has its own copy of the input. The copies dropped different columns, and ties break by the columns
 that remain, so a top-N below them could keep different rows. Such an input now keeps all of its columns.
+
+A second run of 20,200 queries, from data set 2000, gave no verdict: the input of one join exhausted the 4 GiB heap, as the test sets no
+memory quota. The query is not identified. The test now reports such a query as a failure and continues.

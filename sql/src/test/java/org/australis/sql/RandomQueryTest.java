@@ -86,7 +86,7 @@ class RandomQueryTest {
                     int rowCount = verifyQuery(verifier, query);
                     nonEmptyCount.addAndGet(Integer.signum(rowCount));
                     totalRowCount.addAndGet(rowCount);
-                } catch (AssertionError | RuntimeException | SQLException failure) {
+                } catch (AssertionError | OutOfMemoryError | RuntimeException | SQLException failure) {
                     if (isExpectedRefusal(failure)) {
                         refusedCount.incrementAndGet();
                     } else {
