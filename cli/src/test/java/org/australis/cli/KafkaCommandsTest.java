@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -147,6 +148,39 @@ class KafkaCommandsTest extends SingleNodeFixture {
     }
 
     @Test
+    void aQuietPartitionIsNamedAndANewOneIsRead() throws Exception {
+        createTable("skewed", 1);
+        broker.createTopic("skewed", 2);
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of());
+                Admin admin = broker.createAdmin()) {
+            IntStream.range(0, 200_000)
+                    .forEach(index -> producer.send(new ProducerRecord<>("skewed", 0, null, formatJson(2 * index))));
+            producer.flush();
+            try (CommandProcess ingest = startCommand("ingest", "skewed", "--topic=skewed", "--group=skewed", config)) {
+                ingest.waitForOutput("waits for the partitions \\[skewed-1]");
+                admin.createPartitions(Map.of("skewed", NewPartitions.increaseTo(3)))
+                        .all()
+                        .get();
+                producer.send(new ProducerRecord<>("skewed", 2, null, formatJson(2)));
+                while (admin.listConsumerGroupOffsets("skewed")
+                                .partitionsToOffsetAndMetadata()
+                                .get()
+                                .size()
+                        < 3) {
+                    Thread.sleep(50);
+                }
+                IntStream.range(0, 3)
+                        .forEach(partition ->
+                                producer.send(new ProducerRecord<>("skewed", partition, null, formatJson(500_000))));
+                assertThat(runCommand("export", "skewed_rows", "--timeout=2m", "--until", formatTime(4500))
+                                .assertSuccess()
+                                .output())
+                        .contains(" of 200001 rows");
+            }
+        }
+    }
+
+    @Test
     void theClockAdvancesEmptyPartitions() throws Exception {
         createTable("idle", 1);
         broker.createTopic("idle", 2);
@@ -238,16 +272,24 @@ class KafkaCommandsTest extends SingleNodeFixture {
             }
             runWithInput(formatRows("2,2,20"), "ingest", "vetoed", "--all-streams", "--close")
                     .assertSuccess();
-            // Otherwise the publisher may or may not see a tentative revision first.
-            runCommand("subscribe", "counts", "--stable-only").assertSuccess();
             runCommand(command).assertSuccess();
-            pollValues(consumer, values, 5);
+            while (!values.getLast().contains("retraction")) {
+                pollValues(consumer, values, values.size() + 1);
+            }
         }
-        assertThat(values)
+        Map<String, String> historiesByAlert = values.stream()
                 .map(value -> Json.decode(value.getBytes(StandardCharsets.UTF_8), JsonNode.class))
-                .map(notice -> notice.get("alert_type").asText() + " " + notice.at("/values/n") + " "
-                        + notice.at("/values/row_count"))
-                .containsExactly("initial 10 1", "initial 20 1", "update 10 1", "initial 20 2", "retraction 20 1");
+                .collect(Collectors.toMap(
+                        notice -> notice.at("/values/n") + " " + notice.at("/values/row_count"),
+                        notice -> notice.get("alert_type").asText() + "/"
+                                + notice.get("type").asText(),
+                        (earlier, later) -> earlier + " " + later));
+        assertThat(historiesByAlert)
+                .hasSize(3)
+                .containsEntry("10 1", "initial/new update/confirmed")
+                .containsEntry("20 1", "initial/new retraction/withdrawn");
+        // The restarted publisher may get the corrected row as tentative first.
+        assertThat(historiesByAlert.get("20 2")).isIn("initial/confirmed", "initial/new update/confirmed");
     }
 
     private static void pollValues(KafkaConsumer<String, String> consumer, List<String> values, int expectedCount) {

@@ -56,6 +56,7 @@ final class KafkaFeed implements RowFeed {
     public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) {
         if (readers.isEmpty()) {
             addNewPartitions();
+            topicCheckNanos = System.nanoTime();
         } else if (chunks.size() < MAX_PENDING_CHUNK_COUNT) {
             fetchRecords(chunks.isEmpty() ? timeoutNanos : 0);
         }
@@ -143,7 +144,10 @@ final class KafkaFeed implements RowFeed {
                 .map(entry -> entry.getKey().toString())
                 .sorted()
                 .toList();
-        if (boundary == boundaryAtTopicCheck && boundary != reportedBoundary && slowest.size() < readers.size()) {
+        if (chunks.isEmpty()
+                && boundary == boundaryAtTopicCheck
+                && boundary != reportedBoundary
+                && slowest.size() < readers.size()) {
             reportedBoundary = boundary;
             input.messages()
                     .accept("the boundary waits for the partitions " + slowest
