@@ -1,8 +1,9 @@
 """Measures the client's throughput on a local cluster with TLS, and checks what it reads against the input.
 
-Run it in this directory: `source environment.sh && PYTHONPATH=src:tests python benchmark.py`
+Run it in this directory: `source environment.sh && PYTHONPATH=src:tests python benchmark.py [--alerts]`
 """
 
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -55,7 +56,11 @@ def measure_repetition(cluster: LocalCluster, client: australis.Client, seed: in
         events = client.subscribe_events(query, until=frame["ts"][ITERATED_ROW_COUNT])
         values = [row.values["snr"] for event in events if isinstance(event, australis.Stable) for row in event.rows]
     assert values == frame["snr"][:ITERATED_ROW_COUNT].tolist()
+    if "--alerts" in sys.argv:
+        measure_alerts(cluster, client, query, frame)
 
+
+def measure_alerts(cluster: LocalCluster, client: australis.Client, query: str, frame: pd.DataFrame) -> None:
     for state_file, row_count in (
         (None, ITERATED_ROW_COUNT),
         (cluster.directory / f"{query}.state", STATE_FILE_ROW_COUNT),
