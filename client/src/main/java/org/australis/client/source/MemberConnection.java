@@ -48,7 +48,7 @@ final class MemberConnection {
 
     private @Nullable Session bulkSession;
     private Term primaryTerm = Term.NONE;
-    private Term followedTerm = Term.NONE;
+    private @Nullable Term followedTerm;
     private int declaredStreamCount;
     private long nextHeartbeatNanos;
     private long lastHedgedId;
@@ -72,9 +72,9 @@ final class MemberConnection {
         return inHomeRegion;
     }
 
-    /** Returns the term of the primary from which the member gets segments, or {@link Term#NONE}. */
-    Term getFollowedTerm() {
-        return followedTerm;
+    /** Returns false if the member has reported that it gets no segments from the primary of {@code term}. */
+    boolean mayFollow(Term term) {
+        return followedTerm == null || followedTerm.equals(term);
     }
 
     /** Returns whether the member is neither silent nor late with a receipt. */

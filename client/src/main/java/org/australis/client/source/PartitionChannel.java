@@ -212,9 +212,7 @@ final class PartitionChannel implements MemberConnection.Listener {
         // The failure of a remote primary would take a WAN round trip longer to detect.
         boolean trustsPrimary = hasResponsivePrimary() && target != null && target.isInHomeRegion();
         for (MemberConnection member : members.values()) {
-            if (member.equals(target)
-                    || (trustsPrimary && member.getFollowedTerm().equals(primaryTerm))
-                    || !member.isResponsive()) {
+            if (member.equals(target) || (trustsPrimary && member.mayFollow(primaryTerm)) || !member.isResponsive()) {
                 continue;
             }
             // A receipt does not show that the primary has passed the segment on, so those with one are hedged too.

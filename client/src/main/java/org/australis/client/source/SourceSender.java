@@ -39,6 +39,9 @@ public final class SourceSender {
     /** The node that describes the table may have a stale catalog, so an unknown stream is refused only after this. */
     private static final long UNKNOWN_STREAM_NANOS = 2 * Timestamps.SECOND;
 
+    /** A call to a node that has just failed takes seconds to time out, and segments cannot wait for that. */
+    private static final int MAX_PENDING_DESCRIPTION_COUNT = 3;
+
     private final Endpoint endpoint;
     private final String table;
     private final AdminClient admin;
@@ -55,7 +58,7 @@ public final class SourceSender {
     private long nextSegmentId = 1;
     private long nextDescribeNanos;
     private long nextMemberRefreshNanos;
-    private boolean describing;
+    private int pendingDescriptionCount;
     private boolean closed;
 
     /** Creates a sender whose unacknowledged segments end with the process. */
@@ -217,13 +220,15 @@ public final class SourceSender {
         if (channelsByRegion.values().stream().allMatch(PartitionChannel::hasResponsivePrimary)) {
             nextMemberRefreshNanos = now + MEMBER_REFRESH_NANOS;
         }
-        if (!describing && now >= (unroutedSegments.isEmpty() ? nextMemberRefreshNanos : nextDescribeNanos)) {
+        if (pendingDescriptionCount < MAX_PENDING_DESCRIPTION_COUNT
+                && now >= (unroutedSegments.isEmpty() ? nextMemberRefreshNanos : nextDescribeNanos)) {
             describeTable();
         }
     }
 
     private void describeTable() {
-        describing = true;
+        pendingDescriptionCount++;
+        postponeDescription();
         long startNanos = endpoint.monotonicNanos();
         Futures.addCallbacks(
                 admin.describeTable(table),
@@ -235,10 +240,14 @@ public final class SourceSender {
                 error -> finishDescription(startNanos, error));
     }
 
-    private void finishDescription(long startNanos, @Nullable AustralisException error) {
-        describing = false;
+    private void postponeDescription() {
         nextDescribeNanos = endpoint.monotonicNanos() + DESCRIBE_PERIOD_NANOS;
         nextMemberRefreshNanos = endpoint.monotonicNanos() + MEMBER_REFRESH_NANOS;
+    }
+
+    private void finishDescription(long startNanos, @Nullable AustralisException error) {
+        pendingDescriptionCount--;
+        postponeDescription();
         if (closed) {
             return;
         }

@@ -30,12 +30,14 @@ public final class CatalogVoter {
     private final DurableRaftStore store;
     private final VoterNetwork network;
     private final CatalogServer server;
+    private final RollbackDetector rollbackDetector;
     private final long peerDeadlineNanos;
     private @Nullable RaftReplica replica;
 
     public CatalogVoter(Endpoint endpoint) {
         this.endpoint = endpoint;
         this.store = new DurableRaftStore(endpoint.storage(), createId(endpoint));
+        this.rollbackDetector = new RollbackDetector(endpoint.environment().bootMemory());
         this.network = new VoterNetwork(endpoint, new NetworkListener());
         this.server = new CatalogServer(endpoint, store);
         this.peerDeadlineNanos = endpoint.monotonicNanos() + PEER_TIMEOUT_NANOS;
@@ -79,10 +81,19 @@ public final class CatalogVoter {
     }
 
     private void startReplicaIfReady() {
-        if (replica != null || (!network.isEveryPeerConnected() && endpoint.monotonicNanos() < peerDeadlineNanos)) {
+        boolean isRolledBack = rollbackDetector.isRolledBack(store);
+        if (replica != null
+                || (!network.isEveryPeerConnected()
+                        && (isRolledBack || endpoint.monotonicNanos() < peerDeadlineNanos))) {
             return;
         }
         try {
+            // If no peer is ahead, the whole group has been restored from one backup.
+            if (isRolledBack
+                    && network.listHellos().stream()
+                            .anyMatch(hello -> store.getProgress().isBehind(hello.progress()))) {
+                resetIdentity("its disk is older than what it has sent since the machine booted");
+            }
             if (store.getFounders().isEmpty()) {
                 List<RaftEndpoint> founders = findFounders();
                 if (founders.isEmpty()) {
@@ -140,6 +151,11 @@ public final class CatalogVoter {
     }
 
     private final class NetworkListener implements VoterNetwork.Listener {
+        @Override
+        public void beforeSending(RaftMessage message) {
+            rollbackDetector.recordSentMessage(message);
+        }
+
         @Override
         public void onPeerConnected() {
             broadcastHello();

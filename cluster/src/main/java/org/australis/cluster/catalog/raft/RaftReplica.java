@@ -4,6 +4,7 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
@@ -94,6 +95,10 @@ final class RaftReplica implements Transport {
     void receiveMessage(RaftMessage message, long senderLastIndex) {
         if (message instanceof AppendEntriesFailureResponse failure && isLeader()) {
             skipAbsentEntries(failure, senderLastIndex);
+        } else if (message instanceof PreVoteResponse response
+                && !response.isGranted()
+                && response.getTerm() > node.getTerm().getTerm() + 1) {
+            adoptTerm(response);
         } else if (!electionFilter.isSuppressed(message, endpoint.monotonicNanos())) {
             node.handle(message);
         }
@@ -136,6 +141,22 @@ final class RaftReplica implements Transport {
                             index == lastRejectedIndex ? failure.getFlowControlSequenceNumber() : -1)
                     .build());
         }
+    }
+
+    /**
+     * MicroRaft learns no term from a rejected pre-vote, so a voter with the longer log and one with the later term would
+     * reject each other for ever. A vote request with an empty log makes it adopt the term.
+     */
+    private void adoptTerm(PreVoteResponse rejection) {
+        node.handle(RaftLogCodec.MODELS
+                .createVoteRequestBuilder()
+                .setGroupId(rejection.getGroupId())
+                .setSender(rejection.getSender())
+                .setTerm(rejection.getTerm())
+                .setLastLogTerm(0)
+                .setLastLogIndex(0)
+                .setSticky(true)
+                .build());
     }
 
     private void recordCommit() {

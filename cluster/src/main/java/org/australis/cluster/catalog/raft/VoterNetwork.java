@@ -20,6 +20,8 @@ final class VoterNetwork {
     interface Listener {
         void onPeerConnected();
 
+        void beforeSending(RaftMessage message);
+
         /** {@code observedProgress} is what the peer has seen the identities of this node prove. */
         void onHello(VoterHello hello, Map<VoterId, RaftProgress> observedProgress);
 
@@ -78,6 +80,7 @@ final class VoterNetwork {
     void sendRaftMessage(long catalogId, VoterId target, RaftMessage message, long lastIndex) {
         Session session = outgoingSessions.get(target.node());
         if (session != null && session.isWritable()) {
+            listener.beforeSending(message);
             session.send(writer -> {
                 writer.writeBoolean(false);
                 writer.writeLong(catalogId);

@@ -96,6 +96,15 @@ public final class Sequencer {
             return null;
         }
         long retainedFrom = store.getLog().getRetainedFrom();
+        if (part.from() < retainedFrom
+                && member.isHistoryComplete()
+                && !segment.mayHaveRowsIn(part.from(), retainedFrom)) {
+            // A long empty beginning, as after a pause, has no row that could be lost.
+            if (retainedFrom >= part.to()) {
+                return null;
+            }
+            part = new StreamSpan(part.streams(), retainedFrom, part.to());
+        }
         if (part.from() < retainedFrom) {
             return createError(
                     member.isHistoryComplete() ? AustralisException.Code.CONFLICT : AustralisException.Code.UNAVAILABLE,

@@ -88,6 +88,7 @@ public final class SourceGateway {
     }
 
     void addWatcher(Session session) {
+        updateIsolation();
         watchers.put(session, new Watcher());
         session.send(createStatus()::write);
         announceCommit(false);

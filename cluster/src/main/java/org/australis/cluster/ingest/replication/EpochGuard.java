@@ -2,10 +2,12 @@ package org.australis.cluster.ingest.replication;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.australis.cluster.catalog.BootMemorySection;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.core.io.BootMemory;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
@@ -26,6 +28,7 @@ public final class EpochGuard {
 
     private final Environment environment;
     private final Catalog catalog;
+    private final BootMemory bootMemory;
     /** No process of this node has known later epochs than these. Null while there is no such bound. */
     private @Nullable Map<String, Long> epochsByPartition;
 
@@ -34,7 +37,8 @@ public final class EpochGuard {
     public EpochGuard(Environment environment, Catalog catalog) {
         this.environment = environment;
         this.catalog = catalog;
-        byte[] stored = environment.bootMemory().read();
+        bootMemory = new BootMemorySection(environment.bootMemory(), "epochs");
+        byte[] stored = bootMemory.read();
         KnownEpochs known = stored == null ? null : Json.decode(stored, KnownEpochs.class);
         if (known != null && known.version() == FORMAT_VERSION) {
             epochsByPartition = new TreeMap<>(known.epochsByPartition());
@@ -74,6 +78,6 @@ public final class EpochGuard {
     private void storeEpochs(Map<String, Long> epochs) {
         epochsOfThisProcess.forEach((partition, epoch) -> epochs.merge(partition, epoch, Math::max));
         epochsByPartition = epochs;
-        environment.bootMemory().write(Json.encode(new KnownEpochs(FORMAT_VERSION, epochs)));
+        bootMemory.write(Json.encode(new KnownEpochs(FORMAT_VERSION, epochs)));
     }
 }

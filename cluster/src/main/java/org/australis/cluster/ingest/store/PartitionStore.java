@@ -52,6 +52,7 @@ public final class PartitionStore {
         log = new EntryLog(environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd());
         rows = new RowLog(environment.clock(), log);
         offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
+        truncateAtDamagedEntry();
         logged = replayUncommittedEntries();
         view = new MemberView(this, environment.clock());
         view.rebuild();
@@ -273,6 +274,20 @@ public final class PartitionStore {
     private void discardOffers() {
         offers.clear();
         view.rebuild();
+    }
+
+    /** A primary must send the uncommitted entries, so a damaged one ends the log as a torn write does. */
+    private void truncateAtDamagedEntry() {
+        for (long index = checkpointIndex + 1; index <= log.getLastIndex(); index++) {
+            try {
+                log.readEntry(index);
+            } catch (AustralisException exception) {
+                if (exception.code() != AustralisException.Code.CORRUPT) {
+                    throw exception;
+                }
+                log.truncateAfter(index - 1);
+            }
+        }
     }
 
     private PartitionState replayUncommittedEntries() {
