@@ -1,6 +1,7 @@
 package org.australis.cli;
 
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -39,6 +40,13 @@ final class SoakCommand implements Callable<Integer> {
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
+    @Option(
+            names = "--duration",
+            paramLabel = "DURATION",
+            converter = Converters.SecondsConverter.class,
+            description = "Start no further seed after this time. Default: no limit.")
+    Duration timeLimit = Duration.ofSeconds(Long.MAX_VALUE);
+
     @Override
     public Integer call() {
         if (seedCount < 1 || threadCount < 1) {
@@ -46,7 +54,7 @@ final class SoakCommand implements Callable<Integer> {
         }
         configureLogging();
         PrintWriter output = spec.commandLine().getOut();
-        Soak.Result result = Soak.runSeeds(firstSeed, seedCount, faultKinds, threadCount, failure -> {
+        Soak.Result result = Soak.runSeeds(firstSeed, seedCount, faultKinds, threadCount, timeLimit, failure -> {
             output.println("FAILED " + failure.getMessage());
             if (tracing) {
                 failure.printStackTrace(spec.commandLine().getErr());
@@ -56,7 +64,7 @@ final class SoakCommand implements Callable<Integer> {
                 Locale.ROOT,
                 "%d of %d seeds failed; trace hash %x%n",
                 result.failureCount(),
-                seedCount,
+                result.seedCount(),
                 result.traceHash());
         return result.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }

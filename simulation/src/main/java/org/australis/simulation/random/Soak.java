@@ -1,5 +1,6 @@
 package org.australis.simulation.random;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -11,24 +12,28 @@ import java.util.stream.Stream;
 /** Runs a range of random simulations on several threads. */
 public final class Soak {
     /** {@code traceHash} covers every frame sent, and is equal for equal seeds and fault kinds. */
-    public record Result(long failureCount, long traceHash) {}
+    public record Result(long seedCount, long failureCount, long traceHash) {}
 
     private Soak() {}
 
-    /** Runs {@code seedCount} seeds. {@code failureListener} is called on the worker threads. */
+    /** Runs {@code seedCount} seeds, or those that start within {@code timeLimit}. {@code failureListener} is called on the worker threads. */
     public static Result runSeeds(
             long firstSeed,
             long seedCount,
             List<FaultKind> faultKinds,
             int threadCount,
+            Duration timeLimit,
             Consumer<AssertionError> failureListener) {
         AtomicLong nextOffset = new AtomicLong();
         AtomicLong failureCount = new AtomicLong();
         AtomicLong traceHash = new AtomicLong();
+        long startNanos = System.nanoTime();
         Runnable worker = () -> {
-            for (long offset = nextOffset.getAndIncrement();
-                    offset < seedCount;
-                    offset = nextOffset.getAndIncrement()) {
+            while (Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeLimit) < 0) {
+                long offset = nextOffset.getAndIncrement();
+                if (offset >= seedCount) {
+                    return;
+                }
                 RandomSimulation simulation = new RandomSimulation(firstSeed + offset, faultKinds);
                 try {
                     simulation.run();
@@ -45,6 +50,6 @@ public final class Soak {
                     .toList()
                     .forEach(CompletableFuture::join);
         }
-        return new Result(failureCount.get(), traceHash.get());
+        return new Result(Math.min(seedCount, nextOffset.get()), failureCount.get(), traceHash.get());
     }
 }

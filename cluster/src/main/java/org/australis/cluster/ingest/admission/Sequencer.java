@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.admission;
 
+import java.util.BitSet;
 import java.util.List;
 import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
@@ -43,7 +44,7 @@ public final class Sequencer {
         }
         List<StreamSpan> gaps = logged.findGaps(segment.streams(), segment.from(), segment.to());
         for (StreamSpan gap : gaps) {
-            AustralisException refusal = checkGap(segment, gap);
+            AustralisException refusal = checkGap(primary, segment, gap);
             if (refusal != null) {
                 return refusal;
             }
@@ -55,13 +56,17 @@ public final class Sequencer {
         return null;
     }
 
-    private @Nullable AustralisException checkGap(LogEntry.Segment segment, StreamSpan gap) {
+    private @Nullable AustralisException checkGap(Primary primary, LogEntry.Segment segment, StreamSpan gap) {
         boolean extendsPrefix = false;
         for (int index = gap.streams().nextSetBit(0);
                 index >= 0;
                 index = gap.streams().nextSetBit(index + 1)) {
             StreamProgress stream = member.getStore().getLogged().getStream(index);
             if (stream.getState() == StreamState.PAUSED) {
+                // A deposed primary may have missed a RESUME. It cannot commit this entry, so its refusal never holds.
+                BitSet pausedStream = new BitSet();
+                pausedStream.set(index);
+                primary.append(new LogEntry.PauseChange(pausedStream, true));
                 return createError(AustralisException.Code.CONFLICT, segment, stream, "the stream is paused");
             }
             extendsPrefix |= stream.getCoverage().getFrontier() == gap.from();
