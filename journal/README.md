@@ -4,31 +4,63 @@ One file per design decision: the problem, the options, the measurements and wha
 
 | File | Decision |
 |---|---|
+| [alert-lifecycle](alert-lifecycle.md) | The alert lifecycle |
+| [astronomy-functions](astronomy-functions.md) | Astronomy functions and regular expressions |
+| [backlog-priority](backlog-priority.md) | Backlog runs on spare capacity |
 | [baseline](baseline.md) | The baseline |
 | [calcite-front-end](calcite-front-end.md) | How much of Calcite to use |
 | [catalog-on-microraft](catalog-on-microraft.md) | The catalog on MicroRaft |
+| [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
+| [console](console.md) | The console and the cause of a wait |
 | [delay-budget](delay-budget.md) | The delay budget |
+| [delay-policy](delay-policy.md) | After the first timeout: process at once, or delay every bucket |
+| [differential-testing](differential-testing.md) | Comparing random queries with DuckDB |
 | [event-loop](event-loop.md) | The event loop |
 | [exact-sums](exact-sums.md) | Exact sums |
 | [expression-code-generation](expression-code-generation.md) | Expression code generation |
 | [file-input](file-input.md) | File input |
 | [freshness-check](freshness-check.md) | Checking freshness |
+| [fuzzing](fuzzing.md) | Fuzzing the parsers |
 | [independent-check](independent-check.md) | Independent check of the promises |
 | [ingest-commit-rule](ingest-commit-rule.md) | When input may become stable |
+| [ingest-epoch-rollback](ingest-epoch-rollback.md) | A rolled-back disk must not revive an ingest epoch |
 | [ingest-log-layout](ingest-log-layout.md) | Layout of the ingest log |
+| [ingest-model](ingest-model.md) | Model checking the ingest protocol |
 | [interval-join](interval-join.md) | Interval join |
+| [kafka](kafka.md) | Kafka |
+| [live-input](live-input.md) | Live input |
+| [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
+| [memory-quotas](memory-quotas.md) | Memory quotas |
+| [mergeable-aggregates](mergeable-aggregates.md) | Variances, ARG_MAX and ARRAY_AGG that do not depend on order |
+| [node-heap](node-heap.md) | A node's heap of 256 MiB |
+| [node-operations](node-operations.md) | Draining, removing and restarting nodes |
+| [one-redo-per-fragment](one-redo-per-fragment.md) | One replica redoes, and its peers copy |
+| [operator-tuning](operator-tuning.md) | Tuning the operators |
+| [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
+| [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
+| [peer-comparison](peer-comparison.md) | Comparing with Flink, Jet and a hand-written loop |
 | [placement](placement.md) | Placement and the delay budget |
+| [planted-bugs](planted-bugs.md) | Can the tests fail? |
+| [power-loss](power-loss.md) | Power loss on separate machines |
+| [python-client](python-client.md) | The Python client |
+| [query-replacement](query-replacement.md) | Replacing a query at a boundary |
 | [query-start](query-start.md) | What a query's start means |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
 | [result-time](result-time.md) | Result times and derived time columns |
 | [revision](revision.md) | Late input during an outage |
+| [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
+| [security](security.md) | Certificates for nodes, tokens for clients |
 | [session-layer](session-layer.md) | Session layer |
 | [simulation](simulation.md) | Whole-cluster simulation |
+| [source-spool](source-spool.md) | A source that survives its own crash |
+| [spool-quota](spool-quota.md) | How much a blocked replica spools |
 | [stable-and-tentative-lanes](stable-and-tentative-lanes.md) | Correcting without going silent |
+| [temporal-join](temporal-join.md) | Temporal join |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |
 | [timestamp-cursor](timestamp-cursor.md) | The cursor, and the order of rows |
+| [value-index](value-index.md) | Joins on a hot key |
 | [wan-emulation](wan-emulation.md) | WAN emulation |
 | [why-a-cluster](why-a-cluster.md) | Why a cluster |
 | [why-a-new-engine](why-a-new-engine.md) | Why not an existing engine |
