@@ -36,3 +36,14 @@ logic, and replacing a voter's machine already works through the empty-disk path
 The first trial on real processes kept `ingest` and `subscribe` running with the old `cluster.yaml`. When a drain moved replicas to
 the new node, dialing it threw in the session layer's shared timer on every attempt. The simulated network knows every process,
 so no simulation had shown this. An unknown node is now a failed direct connection, and the ordinary relay reaches it.
+
+With that fix, a TLS cluster of four processes went through a query replacement, an added node, a drain, a removal and two rolling
+restarts with `ingest` and `subscribe` running. The record counted each of 7,120 rows once.
+
+## Rolling restart under load
+
+36 nodes, 400,000 tuples/s, 200 queries, seed 7101, on 32 threads with a load average near 80 from other work: 255 s for all
+nodes, nothing lost, and p99 latency 1.9 s. 68 of 3,378,969 required rows were late, by up to 6.8 s in all: 66 of `brightest` and 2
+of `site_cluster`. They were due within 3 s after 4 of the 36 kills. The cause was not isolated. Stable output lags by about 10 s
+after a kill and the kills are 7 s apart, so a kill often overlaps the previous correction: the check asks for a current replica,
+not for a stable query. Waiting for stable queries was not tried; it would need an exception for sites that are down anyway.

@@ -53,3 +53,5 @@ announcement now only triggers lookups, at one node after another.
 `RandomReplacementTest` draws a query template, replaces it four times with random placement, three of them during a random
 fault, and adds sites at a random time. Each version appends its number to the rows. Two connected subscribers, a resumed one
 and a new one must equal the reference result, with the number of the version whose span holds each row.
+Seeds 1 to 106 passed without trimming, and seeds 1 to 60 with a third of them on 7 s of table retention. With the lookback
+halved as a planted bug, 3 of the 6 default seeds fail. The test does not check freshness during a switch.

@@ -40,7 +40,8 @@ class RandomReplacementTest {
     private static final Set<FaultKind> EXCLUDED_FAULTS = Set.of(FaultKind.QUERY_CREATION, FaultKind.QUERY_DROP);
 
     /** Their lookback is finite, so trimmed input must not change their result. */
-    private static final List<QueryTemplate> BOUNDED_TEMPLATES = List.of(QueryTemplate.LONG_HOP, QueryTemplate.LEFT_JOIN, QueryTemplate.PIPELINE);
+    private static final List<QueryTemplate> BOUNDED_TEMPLATES =
+            List.of(QueryTemplate.LONG_HOP, QueryTemplate.LEFT_JOIN, QueryTemplate.PIPELINE);
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("replacementFirstSeed", 1);
@@ -54,9 +55,14 @@ class RandomReplacementTest {
         SplittableRandom random = world.createRandom();
         Topology topology = new Topology(random.nextInt(3, 5), 2, random.nextInt(1, 3));
         boolean trimsInput = seed % 3 == 0;
-        QueryTemplate template = RandomQueries.pickElement(random, trimsInput ? BOUNDED_TEMPLATES : List.of(QueryTemplate.values()));
-        Simulation simulation =
-                new Simulation(world, topology, List.of(), topology.getSiteCount() - random.nextInt(1, 3), trimsInput ? 7 * SECOND : END);
+        QueryTemplate template =
+                RandomQueries.pickElement(random, trimsInput ? BOUNDED_TEMPLATES : List.of(QueryTemplate.values()));
+        Simulation simulation = new Simulation(
+                world,
+                topology,
+                List.of(),
+                topology.getSiteCount() - random.nextInt(1, 3),
+                trimsInput ? 7 * SECOND : END);
         SimulatedCluster cluster = simulation.getCluster();
         cluster.executeSql(formatStatement(template, 0, random));
         List<RecordListener> listeners = new ArrayList<>();
