@@ -25,6 +25,7 @@ of rows/s, three runs each:
 |---|---|---|---|---|---|
 | One request at a time, `json`, a `pd.Timestamp` call per value | raised | 288; 267; 330 | 117; 121; 125 | 48; 54; 53 | 29; 31; 36 |
 | Four requests at a time, `orjson`, timestamps in bulk | normal | 136; 335; 340 | 105; 86; 58 | 69; 70; 69 | 43; 50; 44 |
+| The same | raised | 361; 448; 503 | 137; 120; 118 | 72; 89; 73 | not run |
 
 By itself, in CPU time per row: `orjson` cuts parsing from 5.0 to 1.95 µs, and bulk conversion cuts each timestamp from 4.26 to
 0.97 µs. A query with a `DECIMAL` keeps `json`, since `orjson` would round it to a double. Sending 2,000,000 rows takes 0.8 to 0.9
