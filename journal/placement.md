@@ -79,3 +79,9 @@ The first test of the budget expected 178 ms at every hop. It is 153 ms where bo
 | Add a replica, and evict the old one when the new one has caught up | Chosen. Removing the extra replica has the same condition, since by then it may hold the last copy. |
 
 A replacement stays in the region, so the deadlines stay valid. [Lost regions](lost-regions.md) are the exception.
+
+## Round trips measured during start-up
+
+One start of 300 nodes refused a query with a bound of 1 s, naming 1,050 ms as the smallest. The probable cause is that the round trips
+had been measured while 300 JVMs were starting. Sampling until three samples agree had not prevented it. A monitor now measures again after
+1 s whenever it has corrected its record, and the launcher of a large cluster waits 60 ms per node before it returns.

@@ -29,6 +29,7 @@ public final class LatencyMonitor {
     private static final int MAX_SAMPLE_COUNT = 30;
     private static final long SEARCH_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
     private static final long MIN_PERIOD_NANOS = Timestamps.SECOND;
+    private static final int PERIOD_GROWTH_FACTOR = 4;
     private static final long MAX_PERIOD_NANOS = 120 * Timestamps.SECOND;
 
     /** Load and relaying inflate a measurement, so an increase must last this many rounds. A decrease counts at once. */
@@ -71,7 +72,7 @@ public final class LatencyMonitor {
     private void scheduleRound() {
         periodNanos = findRecordedRoundTrips().size() < regions.size()
                 ? MIN_PERIOD_NANOS
-                : Math.min(4 * periodNanos, MAX_PERIOD_NANOS);
+                : Math.min(PERIOD_GROWTH_FACTOR * periodNanos, MAX_PERIOD_NANOS);
         endpoint.scheduler().schedule(periodNanos, this::runRound);
     }
 
@@ -125,6 +126,10 @@ public final class LatencyMonitor {
         }
         if (updated.equals(recorded)) {
             return CompletableFuture.completedFuture(true);
+        }
+        if (recorded.size() == regions.size()) {
+            // A record that needed correction was probably made under load, and this one may be too.
+            periodNanos = MIN_PERIOD_NANOS / PERIOD_GROWTH_FACTOR;
         }
         Transaction transaction = Transaction.create();
         transaction.requireUnchanged(catalog.getSnapshot(), RegionLatencyEntry.KIND, endpoint.region());

@@ -41,6 +41,12 @@ public final class LocalCluster implements AutoCloseable {
     /** From this size on, an {@link AotCache} pays at the first start, and the nodes can starve the emulator. */
     private static final int MIN_LARGE_NODE_COUNT = 24;
 
+    /**
+     * Starting JVMs inflate the first round trips, and queries with a tight bound would be refused. A large cluster gets this
+     * much time per node to measure them again.
+     */
+    private static final Duration REMEASUREMENT_TIME_PER_NODE = Duration.ofMillis(60);
+
     private final ClusterDirectory directory;
     private final LocalClusterOptions options;
     private final ClusterConfig config;
@@ -137,6 +143,11 @@ public final class LocalCluster implements AutoCloseable {
         }
         listNodeNames().forEach(this::waitUntilNodeListens);
         waitUntilReady();
+        if (isLarge()) {
+            var _ = Polling.tryWaitUntil(
+                    () -> false,
+                    REMEASUREMENT_TIME_PER_NODE.multipliedBy(config.nodes().size()));
+        }
     }
 
     private synchronized void startJvm(String name, List<String> arguments) throws IOException {
