@@ -43,7 +43,12 @@ restarts with `ingest` and `subscribe` running. The record counted each of 7,120
 ## Rolling restart under load
 
 36 nodes, 400,000 tuples/s, 200 queries, seed 7101, on 32 threads with a load average near 80 from other work: 255 s for all
-nodes, nothing lost, and p99 latency 1.9 s. 68 of 3,378,969 required rows were late, by up to 6.8 s in all: 66 of `brightest` and 2
+nodes, nothing lost, and p99 latency 1.9 s. 68 of 3,378,969 required rows were late, the worst after 6.8 s: 66 of `brightest` and 2
 of `site_cluster`. They were due within 3 s after 4 of the 36 kills. The cause was not isolated. Stable output lags by about 10 s
 after a kill and the kills are 7 s apart, so a kill often overlaps the previous correction: the check asks for a current replica,
 not for a stable query. Waiting for stable queries was not tried; it would need an exception for sites that are down anyway.
+
+The late `brightest` rows that were inspected came from the region whose node had been restarted just before. A second run with the
+same seed, with only the 39 queries of those two families (`--queries '(brightest|site_cluster).*' --warmup 4s`), took 91 s and had
+none of 110,503 rows late, with a maximum of 2.0 s. It does not show that the miss is fixed: the build had later freshness fixes,
+but the query load and the machine's load were also lower.
