@@ -41,3 +41,6 @@ The first two rows are one run each of the 30 `transient_alert` queries on 36 no
 Wrong guess: that the even split would hide much less. A stage holds tentative input until its own deadline, so an early stage that gives
 up is corrected before the last one shows it. The two tie. End-to-end deadlines stay, because an even share leaves the scan about 250 ms
 whatever the links are, and each missed deadline forks lanes whose output is thrown away.
+- The slack later rose to 30% where the chain is short enough, to leave room for a failover and a relay. The last stage of a
+  3 s query now waits 300 ms less. Its effect on the [soak](soak.md) was not measured by itself. 40% was not tried: the
+  hedge timeouts follow the deadline, and shorter ones start more scans under overload.

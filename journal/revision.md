@@ -27,8 +27,8 @@ the tentative cursor. So its cost shows in the plain `region-split` benchmark. F
 
 ## Limit
 
-A consumer keeps one version of each span: the one that lacks the least input. It cannot merge two replicas' different
-partial views. The relay usually gives connected replicas the same view.
+A consumer keeps one version of each span: the one that lacks the least input. See [partial views](partial-views.md) for
+how replicas get the same view, and when a subscriber merges theirs.
 
 ## Starvation by an input that is always late
 
