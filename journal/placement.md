@@ -85,3 +85,4 @@ A replacement stays in the region, so the deadlines stay valid. [Lost regions](l
 One start of 300 nodes refused a query with a bound of 1 s, naming 1,050 ms as the smallest. The probable cause is that the round trips
 had been measured while 300 JVMs were starting. Sampling until three samples agree had not prevented it. A monitor now measures again after
 1 s whenever it has corrected its record, and the launcher of a large cluster waits 60 ms per node before it returns.
+The one start since then succeeded, which is too few to show that this is enough.
