@@ -9,7 +9,7 @@ one task on the loop, through the caches of live input.
 
 All runs in this entry, [overload-recovery.md](overload-recovery.md) and [one-redo-per-fragment.md](one-redo-per-fragment.md)
 are single runs with 36 nodes and 400,000 tuples/s. Other work took 5 to 12 of the machine's 32 threads, most runs had a
-profiler attached, and all but the first two skipped the DuckDB comparison. Changes that share a row were not measured apart.
+profiler attached, and all but the first two and the last three skipped the DuckDB comparison. Changes that share a row were not measured apart.
 
 ## Rooflines
 

@@ -35,6 +35,8 @@ that entry.
 | `half-split`, 40 s | The same | 256 MiB | 2,317 | 15.6 s |
 | `storm`, 45 s, 1 Gbit/s | The same | 256 MiB | Not checked | About 52 s |
 | `storm`, 30 s, 1 Gbit/s | A second timeout before hedging; pauses of up to 600 ms | 256 MiB | Not checked | About 46 s |
+| `storm`, 30 s, whole gate | The followed view; pauses of up to 250 ms | 512 MiB | 49 | 16.3 s |
+| `half-split`, 30 s, 1 Gbit/s, whole gate | The same | 512 MiB | 2 | 14.1 s |
 
 ## Equal views
 
@@ -46,6 +48,11 @@ Comparing with the preceding segment was not enough, since one pause then change
 
 ## Still open
 
+- The 49 late rows were due in the first 3 s after healing, and the sampled pairs all had input from the region of the busiest member.
+  Three changes were tried together on the same seed: a pause between revisions of a tenth of the deadline instead of half, fetches
+  that start 2.5 s after healing, and the larger background share only after 3 s of saturation. That run, with 256 MiB, had 1,268 late
+  rows and took 29.3 s. The hypervisor took two to three times as much CPU and collections paused for up to 543 ms, so the cause is
+  not known. The changes were dropped.
 - With 256 MiB and 36 nodes, a member keeps about 85 MiB alive and allocates up to 500 MB/s in a `storm` correction. It runs a full
   collection of 130 to 380 ms every 1 to 3 s. Pausing for four times each stall, up to 600 ms, then mostly gave the cores to
   other programs, so the pause is now twice the stall, up to 250 ms.
