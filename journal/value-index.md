@@ -37,6 +37,7 @@ after as many candidates as that chunk has rows. Emitted rows are marked, and ar
 
 ## Known costs
 
-- The index takes 12 bytes per row, which the memory quota does not count.
+- The index takes 12 bytes per row, which the memory quota counts from the end of the boundary that built it. The index of a
+  reference table is shared by all lanes and, like that table, is not counted.
 - A cone is indexed by declination only. An order by `ANGULAR_SEPARATION` needs a radius in the condition to use it.
 - A tolerance that depends on a column, an order by any other expression, and ties are tested for each candidate.

@@ -127,6 +127,20 @@ class OperatorScalingTest {
         assertThat(measureCost(select, 50_000, true).peakRetainedBytes()).isLessThan(5000);
     }
 
+    /** COALESCE hides the tolerance, so the second query retains the same rows and builds no value index. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t l JOIN t s ON ABS(s.ts - l.ts) <= $s AND $c",
+                "SELECT * FROM t l JOIN t FOR SYSTEM_TIME AS OF l.ts AS s ON $c"
+            })
+    void stateIncludesValueIndex(String template) {
+        String condition = "ABS(l.x - s.x) < $e";
+        Cost indexed = measureCost(template.replace("$c", condition), 20_000, false);
+        Cost unindexed = measureCost(template.replace("$c", "COALESCE(" + condition + ", FALSE)"), 20_000, false);
+        assertThat(indexed.peakRetainedBytes()).isGreaterThan(unindexed.peakRetainedBytes());
+    }
+
     /** Returns the lowest CPU time of several runs. */
     private static Cost measureCost(String template, int rowCount, boolean hasOneKey) {
         String select = template.replace("$k", "TABLE t PARTITION BY k, DESCRIPTOR(ts)")

@@ -148,8 +148,10 @@ final class Chunk {
         return count == selected.length ? selected : Arrays.copyOf(selected, count);
     }
 
+    /** Includes the value indexes built so far, so a sum over chunks is outdated after a probe. */
     long estimateBytes() {
         return rows.estimateBytes()
+                + (long) ValueIndex.BYTES_PER_ROW * matchableCount * valueIndexes.size()
                 + (long) Integer.BYTES * (hashes.length + bucketOffsets.length)
                 + OBJECT_OVERHEAD_BYTES * (rows.columns().length + 3L);
     }

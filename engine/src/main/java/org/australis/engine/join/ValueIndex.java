@@ -6,6 +6,8 @@ import java.util.stream.IntStream;
 
 /** The rows of each bucket of a {@link Chunk} in the order of one column: regular values, irregular values, then NULLs. */
 final class ValueIndex {
+    static final int BYTES_PER_ROW = Integer.BYTES + Double.BYTES;
+
     final int[] rows;
     final double[] values;
 

@@ -83,6 +83,11 @@ final class VersionTable implements LookupSide {
                         >= runs.get(runs.size() - 2).versions().getRowCount()) {
             addRun(Batch.concatenate(List.of(removeLastRun(), removeLastRun())));
         }
+        updateRunBytes();
+    }
+
+    private void updateRunBytes() {
+        runBytes = runs.stream().mapToLong(VersionRun::estimateBytes).sum();
     }
 
     /** Adds sorted versions and ends their predecessors. Returns those that the same batch ends. */
@@ -130,13 +135,11 @@ final class VersionTable implements LookupSide {
     private void addRun(Batch rows) {
         if (!rows.isEmpty()) {
             runs.add(VersionRun.create(rows, node));
-            runBytes += runs.getLast().estimateBytes();
         }
     }
 
     /** Returns the current versions of the removed run. */
     private Batch removeLastRun() {
-        runBytes -= runs.getLast().estimateBytes();
         return runs.removeLast().selectCurrentVersions();
     }
 
@@ -171,6 +174,7 @@ final class VersionTable implements LookupSide {
     public void readState(WireReader reader) {
         pendingRows.readState(reader);
         addRun(BatchChunks.readBatch(reader));
+        updateRunBytes();
     }
 
     @Override
