@@ -23,5 +23,16 @@ One bug was found by reading, and the generator cannot find it, because its orde
 anti-join, and each grouping set has its own copy of the input. The copies dropped different columns, and ties break by the columns
 that remain, so a top-N below them could keep different rows. Such an input now keeps all of its columns.
 
-A second run of 20,200 queries, from data set 2000, gave no verdict: the input of one join exhausted the 4 GiB heap, as the test sets no
-memory quota. The query is not identified. The test now reports such a query as a failure and continues.
+## A query that exhausted the heap
+
+A second run of 20,200 queries, from data set 2000, at first gave no verdict: one query exhausted the 4 GiB heap. The suspects were the
+planner, and an operator that ignores its quota. It was neither. The test set no quota, and query 8 of data set 2641 chains three
+joins on window times. By DuckDB's count, its relations have 158, 836, 4,617 and 402,277 rows, and the first two inputs of its last
+join give 54,867,356 pairs. The third input is empty, and so is the result. The planner has no row counts by which to choose an order.
+
+Every pipeline of the test now has a node's quota of 60 MiB. The query stops with the quota error at 62,946,484 bytes, 0.05% above
+the quota. With the empty input first in `FROM`, it equals DuckDB's result. The test prints such a query at once, and admits one in 5,000.
+
+| Queries | Equal | Different | Refused by the planner | Over the quota | With rows | Rows |
+|---|---|---|---|---|---|---|
+| 20,200 | 20,132, one of them only without DuckDB's optimizer | 0 | 67 | 1 | 16,929 | 2,673,511 |

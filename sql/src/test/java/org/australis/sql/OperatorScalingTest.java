@@ -129,15 +129,14 @@ class OperatorScalingTest {
 
     /** COALESCE hides the tolerance, so the second query retains the same rows and builds no value index. */
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT * FROM t l JOIN t s ON ABS(s.ts - l.ts) <= $s AND $c",
-                "SELECT * FROM t l JOIN t FOR SYSTEM_TIME AS OF l.ts AS s ON $c"
-            })
-    void stateIncludesValueIndex(String template) {
+    @CsvSource({
+        "10000, SELECT * FROM t l JOIN t s ON ABS(s.ts - l.ts) <= $s AND $c",
+        "200000, SELECT * FROM (SELECT * FROM t WHERE x < 5) l JOIN t FOR SYSTEM_TIME AS OF l.ts AS s ON $c"
+    })
+    void stateIncludesValueIndex(int rowCount, String template) {
         String condition = "ABS(l.x - s.x) < $e";
-        Cost indexed = measureCost(template.replace("$c", condition), 20_000, false);
-        Cost unindexed = measureCost(template.replace("$c", "COALESCE(" + condition + ", FALSE)"), 20_000, false);
+        Cost indexed = measureCost(template.replace("$c", condition), rowCount, false);
+        Cost unindexed = measureCost(template.replace("$c", "COALESCE(" + condition + ", FALSE)"), rowCount, false);
         assertThat(indexed.peakRetainedBytes()).isGreaterThan(unindexed.peakRetainedBytes());
     }
 

@@ -30,6 +30,9 @@ import org.australis.sql.statement.Placement;
 final class QueryVerifier implements AutoCloseable {
     private static final int LOOKBACK_SAMPLE_COUNT = 6;
 
+    /** Each pipeline has the largest quota of a fragment on a node. */
+    private static final long MEMORY_QUOTA_BYTES = 60L << 20;
+
     private final Map<String, Batch> rowsByTable;
     private final PipelineOptions options;
     private final DuckDbOracle oracle;
@@ -45,7 +48,7 @@ final class QueryVerifier implements AutoCloseable {
         this.shape = shape;
         rowsByTable = TestTables.generateRows(seed, shape);
         options = new PipelineOptions(
-                Timestamps.BEGINNING, Map.of("r", rowsByTable.get("r"), "n", rowsByTable.get("n")), Long.MAX_VALUE);
+                Timestamps.BEGINNING, Map.of("r", rowsByTable.get("r"), "n", rowsByTable.get("n")), MEMORY_QUOTA_BYTES);
         oracle = new DuckDbOracle(rowsByTable);
         random = new SplittableRandom(seed);
     }
@@ -135,7 +138,7 @@ final class QueryVerifier implements AutoCloseable {
     }
 
     private Batch runFromStart(QueryPlan plan, long start) {
-        LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, options.referenceTables(), Long.MAX_VALUE));
+        LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, options.referenceTables(), MEMORY_QUOTA_BYTES));
         rowsByTable.forEach(query::accept);
         return query.advance(Timestamps.END);
     }

@@ -30,6 +30,7 @@ class RandomQueryTest {
 
     private final AtomicInteger nonEmptyCount = new AtomicInteger();
     private final AtomicInteger refusedCount = new AtomicInteger();
+    private final AtomicInteger overQuotaCount = new AtomicInteger();
     private final AtomicInteger optimizerErrorCount = new AtomicInteger();
     private final AtomicLong totalRowCount = new AtomicLong();
     private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
@@ -50,10 +51,13 @@ class RandomQueryTest {
         }
         int queryCount = DATA_SET_COUNT * QUERIES_PER_DATA_SET;
         System.out.printf(
-                "%d queries: %d failed, %s refused, %s DuckDB optimizer errors, %s with rows, %s rows%n",
-                queryCount, failures.size(), refusedCount, optimizerErrorCount, nonEmptyCount, totalRowCount);
+                "%d queries: %d failed, %s refused, %s over the quota, %s DuckDB optimizer errors, %s with rows, %s rows%n",
+                queryCount, failures.size(), refusedCount, overQuotaCount, optimizerErrorCount, nonEmptyCount, totalRowCount);
         assertThat(failures).isEmpty();
         assertThat(refusedCount.get()).isLessThanOrEqualTo(1 + queryCount / 100);
+        // Chained joins can produce tens of millions of intermediate rows. Both limits are 0 at the default queryCount.
+        assertThat(overQuotaCount.get()).isLessThanOrEqualTo(queryCount / 5000);
+        assertThat(optimizerErrorCount.get()).isLessThanOrEqualTo(queryCount / 1000);
         assertThat(nonEmptyCount.get()).isGreaterThan(queryCount * 3 / 4);
     }
 
@@ -90,8 +94,15 @@ class RandomQueryTest {
                     if (isExpectedRefusal(failure)) {
                         refusedCount.incrementAndGet();
                     } else {
-                        failures.add("%nData set %d, query %d:%n%s%n%.20000s%n"
-                                .formatted(dataSet, index, query.select(), failure));
+                        String report = "%nData set %d, query %d:%n%s%n%.20000s%n"
+                                .formatted(dataSet, index, query.select(), failure);
+                        System.out.print(report);
+                        if (failure instanceof AustralisException
+                                && failure.getMessage().contains("exceeds its memory quota")) {
+                            overQuotaCount.incrementAndGet();
+                        } else {
+                            failures.add(report);
+                        }
                     }
                 }
             }
