@@ -35,8 +35,8 @@ over the smallest and the largest view is in the result over every view between 
   exists only in a view between the two could outrank a required row.
 
 Matching by identity columns would accept a row whose aggregate lacks a reachable region. So where both views agree on all
-values, the checker also looks for those values, and reports a miss as `INEXACT`. It does not fail the run, because the
-argument above covers existence and not every value of `transient_alert`.
+values, the checker also looks for those values, and reports a miss as `INEXACT`. It fails the run, except in
+`transient_alert`, where the argument above covers existence and not every value. At first it failed no run.
 
 ## Limits
 

@@ -14,6 +14,7 @@ import org.australis.lab.skywatch.reference.InputView;
 import org.australis.lab.skywatch.reference.QueryResult;
 import org.australis.lab.skywatch.run.RunRecord;
 import org.australis.lab.skywatch.run.Scenario;
+import org.australis.lab.skywatch.workload.QueryFamily;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 
 /** The latencies, violations and tentative accuracy of all subscriptions of a run. Histograms are in microseconds. */
@@ -31,6 +32,8 @@ final class FreshnessStatistics {
     long maxLatencyNanos;
     long requiredRowCount;
     long unmeasuredViolationCount;
+    /** The measured inexact rows whose values are equal over every admissible input. */
+    long wrongValueCount;
 
     private final RunRecord run;
     private final long measurementStart;
@@ -115,6 +118,9 @@ final class FreshnessStatistics {
         public void onViolation(Violation violation) {
             violations.addViolation(violation, complete);
             if (violation.kind() == Violation.Kind.INEXACT) {
+                if (violation.dueTime() >= measurementStart && query.family() != QueryFamily.TRANSIENT_ALERT) {
+                    wrongValueCount++;
+                }
                 return;
             }
             timeline.getSecond(violation.dueTime()).violationCount++;

@@ -129,6 +129,10 @@ public final class RunVerifier {
         if (violationCount > 0) {
             report.addBrokenPromise(violationCount + " required rows were late or missing");
         }
+        if (freshness.wrongValueCount > 0) {
+            report.addBrokenPromise(
+                    freshness.wrongValueCount + " required rows arrived within max_delay only with other values");
+        }
         report.addFigure(
                 "stable_row_count",
                 run.subscriptions().stream()
