@@ -62,6 +62,7 @@ public final class Simulation {
     private final List<SiteCreator> addedSites = new ArrayList<>();
     private final Map<QuerySpec, Long> dropTimes = new HashMap<>();
     private final Administrator administrator;
+    private final long maxRaisedDelayNanos;
     private boolean closing;
 
     /** Starts a cluster with the default network. */
@@ -89,6 +90,18 @@ public final class Simulation {
             List<QuerySpec> queries,
             int initialSiteCount,
             long retentionNanos) {
+        this(world, topology, queries, initialSiteCount, retentionNanos, 0);
+    }
+
+    /** A refused {@code max_delay} is raised to the smallest that the planner offers, up to {@code maxRaisedDelayNanos}. */
+    public Simulation(
+            SimulatedWorld world,
+            Topology topology,
+            List<QuerySpec> queries,
+            int initialSiteCount,
+            long retentionNanos,
+            long maxRaisedDelayNanos) {
+        this.maxRaisedDelayNanos = maxRaisedDelayNanos;
         this.retentionNanos = retentionNanos;
         this.world = world;
         this.topology = topology;
@@ -152,14 +165,14 @@ public final class Simulation {
                 .orElseThrow();
     }
 
-    /** Creates a query and its subscribers. A refused {@code max_delay} is raised to the smallest that the planner offers. */
+    /** Creates a query and its subscribers. */
     public void createQuery(QuerySpec query) {
         try {
             cluster.executeSql(query.formatStatement());
             addQuery(query);
         } catch (AustralisException refusal) {
             Matcher matcher = SMALLEST_BOUND.matcher(String.valueOf(refusal.getMessage()));
-            if (!matcher.find()) {
+            if (!matcher.find() || Durations.parseDuration(matcher.group(1)) > maxRaisedDelayNanos) {
                 throw refusal;
             }
             createQuery(new QuerySpec(

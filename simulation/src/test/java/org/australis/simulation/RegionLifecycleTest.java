@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.Scenarios.getNode;
@@ -8,6 +9,7 @@ import static org.australis.simulation.Scenarios.getNode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.cluster.metadata.DisplacementEntry;
@@ -42,6 +44,24 @@ class RegionLifecycleTest {
                         simulation.getCluster().listReplicas(QUERY.name(), -1).getFirst())
                 .eraseDisk();
         simulation.verify();
+    }
+
+    /** Without a catalog majority, {@code verify} cannot create its audit query, so this reads the record directly. */
+    @Test
+    void recordSurvivesTheLossOfTheCatalogMajority() {
+        Simulation simulation = startSimulation(1);
+        eraseRegion(simulation, "r3");
+        simulation.runFor(REPLACEMENT_TIMEOUT_NANOS);
+        long frontier = simulation.getSubscriber(QUERY, "r1").getStableFrontier();
+        String replica = simulation.getCluster().listReplicas(QUERY.name(), -1).getFirst();
+        Stream.of("r1-n1", replica).distinct().forEach(name -> getNode(simulation, name).eraseDisk());
+        simulation.healAll();
+        RecordReader reader = new RecordReader(simulation, QUERY.name(), BEGINNING);
+        simulation.runFor(60 * SECOND);
+        assertThat(reader.getFailure()).isEmpty();
+        assertThat(reader.getFrom()).isEqualTo(simulation.getSubscriber(QUERY, "r1").getQueryStart());
+        assertThat(reader.getFrontier()).isGreaterThanOrEqualTo(frontier);
+        reader.assertExactRows(simulation, QUERY.template());
     }
 
     @Test

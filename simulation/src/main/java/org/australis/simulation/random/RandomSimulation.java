@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class RandomSimulation {
     private static final long MILLISECOND = Timestamps.MILLISECOND;
     private static final long SHORT_RETENTION_NANOS = 5 * Timestamps.SECOND;
+    /** On the longest links, the planner refuses a 1 s bound for a query with several stages. */
+    private static final long MAX_RAISED_DELAY_NANOS = 1500 * MILLISECOND;
 
     private final SimulatedWorld world;
     private final SplittableRandom random;
@@ -73,7 +75,7 @@ public final class RandomSimulation {
             configureNetwork(roundTrips, queries);
             int lateSiteCount = random.nextInt(3) == 0 ? random.nextInt(1, Math.min(4, topology.getSiteCount())) : 0;
             Simulation simulation =
-                    new Simulation(world, topology, queries, topology.getSiteCount() - lateSiteCount, retentionNanos);
+                    new Simulation(world, topology, queries, topology.getSiteCount() - lateSiteCount, retentionNanos, MAX_RAISED_DELAY_NANOS);
             if (lateSiteCount > 0) {
                 world.schedule(random.nextInt(15_000) * MILLISECOND, () -> {
                     script.add(String.format(

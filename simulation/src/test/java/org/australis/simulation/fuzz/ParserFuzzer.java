@@ -24,8 +24,13 @@ final class ParserFuzzer {
 
     private ParserFuzzer() {}
 
-    /** Parses mutations of {@code validInputs} and of accepted mutations. A refusal may allocate {@code maxRefusalBytes}. */
-    static void fuzzParser(List<byte[]> validInputs, long maxRefusalBytes, Consumer<byte[]> parser) {
+    /** Fuzzes a parser whose input contains no batch, so that every input has the small allocation limit. */
+    static void fuzzParser(List<byte[]> validInputs, Consumer<byte[]> parser) {
+        fuzzParser(validInputs, SMALL_ALLOCATION_BYTES, SMALL_ALLOCATION_BYTES, parser);
+    }
+
+    /** Parses mutations of {@code validInputs} and of accepted mutations, with an allocation limit for each outcome. */
+    static void fuzzParser(List<byte[]> validInputs, long maxAcceptanceBytes, long maxRefusalBytes, Consumer<byte[]> parser) {
         assertThat(validInputs)
                 .as("valid inputs; RecordedBytes must exercise each decoder")
                 .isNotEmpty();
@@ -35,14 +40,14 @@ final class ParserFuzzer {
         for (int index = 0; index < INPUT_COUNT; index++) {
             List<byte[]> candidates = random.nextBoolean() ? validInputs : corpus;
             byte[] input = Mutator.mutateBytes(candidates.get(random.nextInt(candidates.size())), random);
-            if (isAccepted(input, maxRefusalBytes, parser) && ++acceptedCount < MAX_CORPUS_SIZE) {
+            if (isAccepted(input, maxAcceptanceBytes, maxRefusalBytes, parser) && ++acceptedCount < MAX_CORPUS_SIZE) {
                 corpus.add(input);
             }
         }
         assertThat(acceptedCount).isStrictlyBetween(0, INPUT_COUNT);
     }
 
-    private static boolean isAccepted(byte[] input, long maxRefusalBytes, Consumer<byte[]> parser) {
+    private static boolean isAccepted(byte[] input, long maxAcceptanceBytes, long maxRefusalBytes, Consumer<byte[]> parser) {
         long startBytes = THREADS.getCurrentThreadAllocatedBytes();
         boolean accepted = true;
         try {
@@ -56,7 +61,7 @@ final class ParserFuzzer {
             accepted = false;
         }
         long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
-        if (allocatedBytes > (accepted ? BATCH_ALLOCATION_BYTES : maxRefusalBytes)) {
+        if (allocatedBytes > (accepted ? maxAcceptanceBytes : maxRefusalBytes)) {
             throw new AssertionError(allocatedBytes + " bytes were allocated for the input "
                     + HexFormat.of().formatHex(input));
         }

@@ -32,7 +32,7 @@ class RecordFileFuzzTest {
     @Test
     void damagedFileYieldsOnlyWrittenRecordsOrIsReportedAsCorrupt() {
         ParserFuzzer.fuzzParser(
-                List.of(RecordedBytes.readFile(storage, PATH)), ParserFuzzer.SMALL_ALLOCATION_BYTES, bytes -> {
+                List.of(RecordedBytes.readFile(storage, PATH)), bytes -> {
                     storage.delete(PATH);
                     storage.open(PATH).append(bytes, 0, bytes.length);
                     List<String> records = new ArrayList<>();

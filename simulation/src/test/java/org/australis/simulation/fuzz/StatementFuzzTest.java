@@ -56,7 +56,6 @@ class StatementFuzzTest {
         parseScript(statement);
         ParserFuzzer.fuzzParser(
                 List.of(statement.getBytes(StandardCharsets.UTF_8)),
-                ParserFuzzer.SMALL_ALLOCATION_BYTES,
                 bytes -> parseScript(new String(bytes, StandardCharsets.UTF_8)));
     }
 
