@@ -63,8 +63,7 @@ final class Freshness implements Invariant {
                     InputData.getTickStart(sendTick) + subscriber.getQuery().maxDelayNanos();
             long arrivalTime = arrivalTimes.getOrDefault(row, Timestamps.END);
             if (arrivalTime > deadline
-                    && deadline < subscriber.getDropTime()
-                    && !dependsOnBacklog(history, subscriber, row)) {
+                    && deadline < subscriber.getDropTime()) {
                 return Optional.of("row " + row + " was due at " + Row.formatTime(deadline)
                         + (arrivalTime == Timestamps.END
                                 ? " and never arrived"
@@ -75,20 +74,6 @@ final class Freshness implements Invariant {
             }
         }
         return Optional.empty();
-    }
-
-    /** Returns whether a row needs overdue input that reached only replicas which have since failed. To the others it is backlog. */
-    private static boolean dependsOnBacklog(History history, SubscriberHistory subscriber, Row row) {
-        Reachability reachability = new Reachability(history, subscriber);
-        Reachability surviving = reachability.restrictToSurvivingReplicas(InputData.getTick(row.time()));
-        int overdueTick = InputData.getTick(row.time() - subscriber.getQuery().maxDelayNanos());
-        return !history.reference()
-                .computeResult(
-                        subscriber.getQuery().template(),
-                        subscriber.getQueryStart(),
-                        (site, tick) -> !history.isSending(site, tick)
-                                || (tick < overdueTick ? surviving : reachability).isReachable(site, tick))
-                .contains(row);
     }
 
     static List<Row> listRequiredRows(History history, SubscriberHistory subscriber) {

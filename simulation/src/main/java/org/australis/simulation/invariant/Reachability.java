@@ -3,11 +3,8 @@ package org.australis.simulation.invariant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
@@ -29,17 +26,10 @@ final class Reachability {
     private final History history;
     private final SubscriberHistory subscriber;
     private final int delayTicks;
-    private final Predicate<List<String>> replicaFilter;
     private final Map<Integer, BitSet> reachableSitesByTick = new HashMap<>();
     private final Map<Integer, Map<String, Integer>> earliestArrivalsByTick = new HashMap<>();
 
     Reachability(History history, SubscriberHistory subscriber) {
-        this(history, subscriber, _ -> true);
-    }
-
-    /** Counts only paths through the replicas that {@code replicaFilter} accepts as (fragment name, node). */
-    private Reachability(History history, SubscriberHistory subscriber, Predicate<List<String>> replicaFilter) {
-        this.replicaFilter = replicaFilter;
         this.history = history;
         this.subscriber = subscriber;
         delayTicks = (int) Math.ceilDiv(subscriber.getQuery().maxDelayNanos(), InputData.TICK_NANOS);
@@ -56,18 +46,19 @@ final class Reachability {
         }
     }
 
-    /** Returns whether the site was reachable and sending from when it sent {@code tick} until {@code max_delay} later. */
+    /** Returns whether the site was reachable from when it sent {@code tick} until {@code max_delay} later. */
     boolean isReachable(int site, int tick) {
         // A scan holds input until its pane ends, and no row of the pane is due before max_delay after that.
-        int paneTicks = subscriber.getQuery().template().getLookbackNanos() % Timestamps.SECOND == 0
-                        && subscriber.getQuery().template().getLookbackNanos() > 0
-                ? MAX_PANE_TICKS
-                : 1;
+        int paneTicks = switch (subscriber.getQuery().template()) {
+            case LONG_HOP, TOP_N, GROUPED_UNION -> MAX_PANE_TICKS;
+            case CUMULATE -> MAX_PANE_TICKS / 2;
+            default -> 1;
+        };
         int lastTick = Math.max(tick + 1 + delayTicks, Math.ceilDiv(tick + 1, paneTicks) * paneTicks + MAX_PANE_TICKS);
         for (int sampleTick = tick + 1; sampleTick <= lastTick; sampleTick++) {
             BitSet sites = reachableSitesByTick.get(
                     Math.min(sampleTick, history.samples().lastKey()));
-            if (sites == null || !sites.get(site) || !history.isSending(site, sampleTick - 1)) {
+            if (sites == null || !sites.get(site)) {
                 return false;
             }
         }
@@ -120,22 +111,6 @@ final class Reachability {
         return false;
     }
 
-    /** Returns the reachability through those replicas that serve the subscriber for as long as {@code tick} is due. */
-    Reachability restrictToSurvivingReplicas(int tick) {
-        List<Set<List<String>>> replicaSets = new ArrayList<>();
-        for (ClusterSample sample :
-                history.samples().subMap(tick + 1, tick + 2 + delayTicks).values()) {
-            QueryEntry query =
-                    sample.catalog().get(QueryEntry.KIND, subscriber.getQuery().name());
-            PathSearch search = new PathSearch(sample, query);
-            search.findSitesThroughStage(
-                    subscriber.getProcessName(), query.stages().size() - 1);
-            replicaSets.add(search.usedReplicas);
-        }
-        return new Reachability(
-                history, subscriber, replica -> replicaSets.stream().allMatch(set -> set.contains(replica)));
-    }
-
     /** Maps each process to the first tick at which what it holds at {@code tick} could reach the subscriber. */
     private Map<String, Integer> findEarliestArrivals(
             int tick, ClusterSample sample, Map<String, Integer> laterArrivals) {
@@ -170,7 +145,6 @@ final class Reachability {
 
         private final ClusterSample sample;
         private final QueryEntry query;
-        private final Set<List<String>> usedReplicas = new HashSet<>();
         private final Map<Replica, BitSet> sitesByReplica = new HashMap<>();
 
         PathSearch(ClusterSample sample, QueryEntry query) {
@@ -184,9 +158,7 @@ final class Reachability {
             for (int partition = 0; partition < fragments.size(); partition++) {
                 BitSet fragmentSites = new BitSet();
                 for (String node : fragments.get(partition)) {
-                    List<String> replica = List.of(ClusterSampler.getFragmentName(query, stage, partition), node);
-                    if (replicaFilter.test(replica) && isUsable(consumer, replica.getFirst(), node)) {
-                        usedReplicas.add(replica);
+                    if (isUsable(consumer, ClusterSampler.getFragmentName(query, stage, partition), node)) {
                         fragmentSites.or(findSitesAtReplica(new Replica(node, stage)));
                     }
                 }
