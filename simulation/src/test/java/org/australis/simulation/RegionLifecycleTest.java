@@ -54,12 +54,15 @@ class RegionLifecycleTest {
         simulation.runFor(REPLACEMENT_TIMEOUT_NANOS);
         long frontier = simulation.getSubscriber(QUERY, "r1").getStableFrontier();
         String replica = simulation.getCluster().listReplicas(QUERY.name(), -1).getFirst();
-        Stream.of("r1-n1", replica).distinct().forEach(name -> getNode(simulation, name).eraseDisk());
+        Stream.of("r1-n1", replica)
+                .distinct()
+                .forEach(name -> getNode(simulation, name).eraseDisk());
         simulation.healAll();
         RecordReader reader = new RecordReader(simulation, QUERY.name(), BEGINNING);
         simulation.runFor(60 * SECOND);
         assertThat(reader.getFailure()).isEmpty();
-        assertThat(reader.getFrom()).isEqualTo(simulation.getSubscriber(QUERY, "r1").getQueryStart());
+        assertThat(reader.getFrom())
+                .isEqualTo(simulation.getSubscriber(QUERY, "r1").getQueryStart());
         assertThat(reader.getFrontier()).isGreaterThanOrEqualTo(frontier);
         reader.assertExactRows(simulation, QUERY.template());
     }

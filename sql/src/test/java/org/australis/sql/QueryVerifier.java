@@ -138,7 +138,8 @@ final class QueryVerifier implements AutoCloseable {
     }
 
     private Batch runFromStart(QueryPlan plan, long start) {
-        LocalQuery query = new LocalQuery(plan, new PipelineOptions(start, options.referenceTables(), MEMORY_QUOTA_BYTES));
+        LocalQuery query =
+                new LocalQuery(plan, new PipelineOptions(start, options.referenceTables(), MEMORY_QUOTA_BYTES));
         rowsByTable.forEach(query::accept);
         return query.advance(Timestamps.END);
     }

@@ -52,7 +52,13 @@ class RandomQueryTest {
         int queryCount = DATA_SET_COUNT * QUERIES_PER_DATA_SET;
         System.out.printf(
                 "%d queries: %d failed, %s refused, %s over the quota, %s DuckDB optimizer errors, %s with rows, %s rows%n",
-                queryCount, failures.size(), refusedCount, overQuotaCount, optimizerErrorCount, nonEmptyCount, totalRowCount);
+                queryCount,
+                failures.size(),
+                refusedCount,
+                overQuotaCount,
+                optimizerErrorCount,
+                nonEmptyCount,
+                totalRowCount);
         assertThat(failures).isEmpty();
         assertThat(refusedCount.get()).isLessThanOrEqualTo(1 + queryCount / 100);
         // Chained joins can produce tens of millions of intermediate rows. Both limits are 0 at the default queryCount.

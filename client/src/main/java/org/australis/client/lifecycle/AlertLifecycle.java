@@ -66,14 +66,12 @@ public final class AlertLifecycle {
     }
 
     private List<AlertRow> readRows(WireReader reader) {
-        Batch rows = BatchCodec.read(reader);
-        if (rows.rowCount() == 0) {
-            return List.of();
-        }
-        if (keyColumns.stream().anyMatch(column -> column < 0 || column >= rows.columns().length)) {
+        int columnCount = BatchCodec.peekColumnCount(reader);
+        if (columnCount >= 0 && keyColumns.stream().anyMatch(column -> column < 0 || column >= columnCount)) {
             throw AustralisException.corrupt("the stored alerts lack one of the key columns " + keyColumns);
         }
-        return AlertRow.listRows(rows, keyColumns);
+        Batch rows = BatchCodec.read(reader);
+        return rows.isEmpty() ? List.of() : AlertRow.listRows(rows, keyColumns);
     }
 
     /** Writes the whole state. The caller's format versions it. */

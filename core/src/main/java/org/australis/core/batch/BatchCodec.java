@@ -59,6 +59,12 @@ public final class BatchCodec {
         }
     }
 
+    /** Returns the column count of the next batch without consuming or expanding it, or -1 if it has no rows. */
+    public static int peekColumnCount(WireReader reader) {
+        WireReader header = reader.duplicate();
+        return header.readCount(MAX_ROW_COUNT) == 0 ? -1 : header.readCount(MAX_COLUMN_COUNT);
+    }
+
     public static Batch read(WireReader reader) {
         int rowCount = reader.readCount(MAX_ROW_COUNT);
         if (rowCount == 0) {

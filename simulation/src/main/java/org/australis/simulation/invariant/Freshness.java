@@ -62,8 +62,7 @@ final class Freshness implements Invariant {
             long deadline =
                     InputData.getTickStart(sendTick) + subscriber.getQuery().maxDelayNanos();
             long arrivalTime = arrivalTimes.getOrDefault(row, Timestamps.END);
-            if (arrivalTime > deadline
-                    && deadline < subscriber.getDropTime()) {
+            if (arrivalTime > deadline && deadline < subscriber.getDropTime()) {
                 return Optional.of("row " + row + " was due at " + Row.formatTime(deadline)
                         + (arrivalTime == Timestamps.END
                                 ? " and never arrived"

@@ -9,7 +9,6 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.config.ClusterConfig;
-import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.ClusterSampler;

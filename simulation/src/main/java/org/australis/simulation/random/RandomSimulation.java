@@ -74,8 +74,13 @@ public final class RandomSimulation {
             queries.forEach(query -> script.add(RandomQueries.describeQuery(query)));
             configureNetwork(roundTrips, queries);
             int lateSiteCount = random.nextInt(3) == 0 ? random.nextInt(1, Math.min(4, topology.getSiteCount())) : 0;
-            Simulation simulation =
-                    new Simulation(world, topology, queries, topology.getSiteCount() - lateSiteCount, retentionNanos, MAX_RAISED_DELAY_NANOS);
+            Simulation simulation = new Simulation(
+                    world,
+                    topology,
+                    queries,
+                    topology.getSiteCount() - lateSiteCount,
+                    retentionNanos,
+                    MAX_RAISED_DELAY_NANOS);
             if (lateSiteCount > 0) {
                 world.schedule(random.nextInt(15_000) * MILLISECOND, () -> {
                     script.add(String.format(

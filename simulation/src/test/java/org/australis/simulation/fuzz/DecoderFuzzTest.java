@@ -71,7 +71,10 @@ class DecoderFuzzTest {
 
     private static void fuzzDecoder(long maxRefusalBytes, Consumer<WireReader> decoder) {
         ParserFuzzer.fuzzParser(
-                RECORDING.findValidInputs(decoder), ParserFuzzer.BATCH_ALLOCATION_BYTES, maxRefusalBytes, bytes -> decoder.accept(new WireReader(bytes)));
+                RECORDING.findValidInputs(decoder),
+                ParserFuzzer.BATCH_ALLOCATION_BYTES,
+                maxRefusalBytes,
+                bytes -> decoder.accept(new WireReader(bytes)));
     }
 
     /** The engine has one entry point for bytes, which is {@code PipelineFactory.restore}. */

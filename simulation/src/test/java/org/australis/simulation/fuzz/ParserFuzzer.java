@@ -30,7 +30,8 @@ final class ParserFuzzer {
     }
 
     /** Parses mutations of {@code validInputs} and of accepted mutations, with an allocation limit for each outcome. */
-    static void fuzzParser(List<byte[]> validInputs, long maxAcceptanceBytes, long maxRefusalBytes, Consumer<byte[]> parser) {
+    static void fuzzParser(
+            List<byte[]> validInputs, long maxAcceptanceBytes, long maxRefusalBytes, Consumer<byte[]> parser) {
         assertThat(validInputs)
                 .as("valid inputs; RecordedBytes must exercise each decoder")
                 .isNotEmpty();
@@ -47,7 +48,8 @@ final class ParserFuzzer {
         assertThat(acceptedCount).isStrictlyBetween(0, INPUT_COUNT);
     }
 
-    private static boolean isAccepted(byte[] input, long maxAcceptanceBytes, long maxRefusalBytes, Consumer<byte[]> parser) {
+    private static boolean isAccepted(
+            byte[] input, long maxAcceptanceBytes, long maxRefusalBytes, Consumer<byte[]> parser) {
         long startBytes = THREADS.getCurrentThreadAllocatedBytes();
         boolean accepted = true;
         try {

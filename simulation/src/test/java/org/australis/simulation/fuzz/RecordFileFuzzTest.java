@@ -31,20 +31,19 @@ class RecordFileFuzzTest {
 
     @Test
     void damagedFileYieldsOnlyWrittenRecordsOrIsReportedAsCorrupt() {
-        ParserFuzzer.fuzzParser(
-                List.of(RecordedBytes.readFile(storage, PATH)), bytes -> {
-                    storage.delete(PATH);
-                    storage.open(PATH).append(bytes, 0, bytes.length);
-                    List<String> records = new ArrayList<>();
-                    try {
-                        RecordFile.open(storage, PATH, FORMAT)
-                                .recover((_, payload) -> records.add(new String(payload, StandardCharsets.UTF_8)));
-                    } catch (AustralisException refusal) {
-                        assertThat(refusal.code()).isEqualTo(AustralisException.Code.CORRUPT);
-                        throw refusal;
-                    }
-                    assertThat(RECORDS).containsAll(records);
-                });
+        ParserFuzzer.fuzzParser(List.of(RecordedBytes.readFile(storage, PATH)), bytes -> {
+            storage.delete(PATH);
+            storage.open(PATH).append(bytes, 0, bytes.length);
+            List<String> records = new ArrayList<>();
+            try {
+                RecordFile.open(storage, PATH, FORMAT)
+                        .recover((_, payload) -> records.add(new String(payload, StandardCharsets.UTF_8)));
+            } catch (AustralisException refusal) {
+                assertThat(refusal.code()).isEqualTo(AustralisException.Code.CORRUPT);
+                throw refusal;
+            }
+            assertThat(RECORDS).containsAll(records);
+        });
     }
 
     @Test
