@@ -54,3 +54,5 @@ Another attempt must discard each channel's content beyond the stage's stable fr
   delivering what it had buffered.
 - A machine without power retransmitted its stalled frames.
 - A corrupt record may reset a session, as a full disk may.
+
+A [review](review-of-checks.md) narrowed the first of these and removed the second.

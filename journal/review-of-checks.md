@@ -1,0 +1,66 @@
+# Review of changed tests and checks
+
+## Problem
+
+A check that is changed until it passes can hide a broken promise. A model that wrote none of these changes read the diff of every
+existing test since commit 3d2ff17, and every modification in the history of the simulation's invariants, the history checker and the
+Sky Watch checker. It compared each with the [promises](../docs/guarantees.md). The verdicts are model-labelled.
+
+## Simulation
+
+Five exemptions were each removed alone, on the same histories of 1,853 seeds from seed 1, at commit 55ebf04.
+Three seeds failed with all exemptions in place: 626 (a row 74 ms late), 1097 (a row 6.7 s late) and 1775 (`stable` 1.1 s after
+all input was cut off). The table counts the other seeds that fail without the exemption.
+
+| Change | Seeds | Verdict |
+|---|---|---|
+| `Freshness` excused a row whose older input only a failed replica had | 0 | **Too loose, removed.** The stream was reachable throughout, and promise 1 exempts only the backlog of an unreachable stream. |
+| `Reachability` excused input whose site was paused within `max_delay` | 0 | **Too loose, removed.** That input was acknowledged and its links worked. |
+| Input must stay reachable until its pane is due | 0 | Within the promise, as no row is due earlier. **Narrowed:** the pane was guessed from the lookback, which gave 1 s to `OVER`, `PIPELINE` and `CUMULATE`. |
+| `Stall` restarts its bound if the status leaves `stalled` after a link heals | 0 | Accepted, since buffered input does arrive. Any healed link qualifies, which is wider than needed. |
+| `Stall` needs no name for a site that is cut off from its first tick | 2 | Accepted. `stable` still fails. It does not test whether the catalog entry had arrived. |
+| `Stall` looks two samples ahead for a restart | | Accepted: it matches the sampler. |
+| Checks end when `DROP QUERY` is sent | | Accepted. The stable rows are still compared, and the subscription must end. |
+| A refused `max_delay` was raised to any offered value, in every simulation | | **Too loose, tightened.** A scenario for a 1 s bound could pass with a larger one. Only random simulations raise it, to 1.5 s at most. Six queries needed 1,010 to 1,040 ms. |
+| A subscriber retries after `NOT_FOUND` | | Accepted. It shows that a subscription can be refused after `CREATE QUERY` has returned (seed 343). |
+| Refusals of a closed sender's segments are ignored | | Accepted. Every resend is outstanding, and so is checked. |
+| A corrupt record may reset a session; a machine without power retransmits nothing | | Accepted. The first applies only to a disk that the run corrupted. |
+| Ten fault kinds, more templates, `start` and retention join the draw | | Stronger. Each older kind is rarer, and a seed no longer names its earlier schedule. |
+| A paused site drains and disconnects first | | Accepted, with a gap: no random run has a connected source that sends only heartbeats. |
+
+A count of 0 does not show that the product meets the stricter check: the exemptions were written for seeds that failed. The soak
+figure in [simulation](../docs/simulation.md) was measured with them, so its `Freshness` count is a lower bound for today's check.
+
+## Checkers of real clusters
+
+| Change | Verdict |
+|---|---|
+| `TimingChecker.findRecoveryTime` admits `stable` before the end of `KILL_ALL` | Accepted. It needs stable output over input sent after the fault began, and a new check rejects every `stable` status with an old frontier. |
+| A run waits 90 s, not 30 s, for a correction | As strict. The bounds are still 15 s and 30 s, and the wait only delays the next fault. |
+| Checks are incremental | As strict, with the same exemptions. |
+| A partial split counts as reachable; `stalled` fails with reachable input; totals cover four columns | Stricter. |
+| Sky Watch counted an on-time row with wrong values, but passed | **Too loose, tightened.** The reason given covers only `transient_alert`. Such a row of another family now breaks a promise. No run was repeated: of ten earlier reports, the eight with such rows had failed anyway. |
+| Sky Watch runs DuckDB only if the other gates pass | As strict. |
+
+These older gaps remain, because closing them needs runs on a quiet machine:
+
+- Sky Watch reports `healthy_tentative_span_count` with a goal of 0, but passes with any value. Promise 1 excludes tentative output from jitter.
+- During `KILL_ALL`, the history checker accepts `tentative` where promise 5 says `stalled`.
+- It looks for needless tentative output before the first fault and during faults, but not between them.
+
+## Tests
+
+| Change | Verdict |
+|---|---|
+| `RegionLifecycleTest` restarts an emptied voter before it erases a replica | Accepted, because the audit query needs a catalog majority. Promise 4 needs none, so `recordSurvivesTheLossOfTheCatalogMajority` **restores the earlier schedule** and reads the record directly. It passes. No command recovers the catalog from that state. |
+| `QueryVerifier` skips one comparison for sessions, clusters, `THROTTLE`, `LAG` and `ROWS` | Accepted. Their documented definition includes the start. The comparisons between plans and with a longer lookback remain. |
+| `QueryLifecycleTest` cuts the reference input for three templates | Accepted. It states that definition without the engine's start logic, and older templates are unchanged. |
+| `RandomQueryTest` retries against DuckDB without its optimizer | Accepted, as the result must then equal that one. **Now limited** to 1 in 1,000 queries. |
+| It admits 1% of refusals | Stricter: there was no limit. The rate is 0.33%. Nothing checks that a join refused as unsatisfiable is empty. |
+| `OperatorScalingTest` shrinks a cluster's tolerance with the density | Accepted. With a fixed tolerance the open clusters themselves grow faster than the input. That case is now untested. |
+| The fuzzer admits 128 MiB per input | Accepted for batches, which expand to 96 MiB at the codec's limit. A node with 256 MiB survived three successive segments of 4 million equal rows; concurrent ones were not tried. **Tightened** to 4 MiB for statements and record files. |
+| `QueryPlacerTest` bounds the highest load at 92 for a mean of 56, instead of the spread at 8 | Weaker, by a design change that trades balance for fewer connections. No promise depends on it. |
+| `KafkaCommandsTest` admits two histories of a corrected alert | Accepted: both are legal. It no longer checks the order between alerts. |
+| `ArchitectureTest` lets `cli` use `simulation` | Accepted for the `soak` command. |
+| `OperatorHarness` both forks and restores; `IngestDurabilityTest` adds old disks | Stricter. |
+| The other tests | New signatures, new cases, and errors of SQL that is now supported. |
