@@ -9,8 +9,8 @@ from pathlib import Path
 
 from australis import _lifecycle
 from australis._errors import AustralisError
-from australis._events import Alert, decode_rows
-from australis._schema import JsonObject, QueryDescription
+from australis._events import Alert
+from australis._schema import JsonObject, QueryDescription, decode_rows
 from australis._time import END, convert_to_nanoseconds
 
 _APPLICATION_ID = int.from_bytes(b"AALP")

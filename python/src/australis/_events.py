@@ -1,14 +1,12 @@
 """The values that subscriptions yield. A span is `[start, end)`; None is the beginning or the end of time."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 from itertools import starmap
 from typing import Any, Literal, NotRequired, TypedDict
 
 import pandas as pd
 
-from australis._schema import Column, JsonObject, decode_records
-from australis._time import parse_times
+from australis._schema import Column, JsonObject, decode_rows
 
 AlertType = Literal["new", "updated", "confirmed", "withdrawn"]
 
@@ -78,14 +76,6 @@ class Status:
 
 
 Event = Stable | Tentative | Undo | Status
-
-
-def decode_rows(columns: list[Column], rows: list[JsonObject]) -> Iterator[tuple[str, pd.Timestamp, dict[str, Any]]]:
-    """Return the fields of a `Row` for each row of the HTTP API."""
-    times = parse_times([row["time"] for row in rows])
-    return zip(
-        [row["id"] for row in rows], times, decode_records(columns, [row["values"] for row in rows]), strict=True
-    )
 
 
 def decode_event(columns: list[Column], event: JsonObject) -> Event:

@@ -2,7 +2,7 @@
 
 import base64
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
@@ -75,19 +75,24 @@ class QueryDescription:
     key: list[str]
 
 
-def decode_records(columns: list[Column], records: list[JsonObject]) -> list[dict[str, Any]]:
-    """Convert the `values` objects of rows to Python values."""
-    decoded = [record.copy() for record in records]
+def decode_rows(columns: list[Column], rows: list[JsonObject]) -> Iterator[tuple[str, pd.Timestamp, dict[str, Any]]]:
+    """Return the fields of a `Row` for each row of the HTTP API."""
+    result_time_texts = [row["time"] for row in rows]
+    result_times = list(parse_times(result_time_texts))
+    decoded = [row["values"].copy() for row in rows]
     for column in columns:
         name = column.name
         if column.kind == "TIMESTAMP":
-            for record, time in zip(decoded, parse_times([record[name] for record in decoded]), strict=True):
+            texts = [record[name] for record in decoded]
+            # A pd.Timestamp is the most expensive value to create, and one column usually equals the result time.
+            times = result_times if texts == result_time_texts else list(parse_times(texts))
+            for record, time in zip(decoded, times, strict=True):
                 record[name] = None if record[name] is None else time
         elif parse_value := _find_parser(column):
             for record in decoded:
                 if (value := record[name]) is not None:
                     record[name] = parse_value(value)
-    return decoded
+    return zip([row["id"] for row in rows], result_times, decoded, strict=True)
 
 
 def build_frame(columns: list[Column], records: list[JsonObject]) -> pd.DataFrame:
