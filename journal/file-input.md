@@ -50,3 +50,31 @@ then continues the stream, and the cluster compares repeated input with what it 
 faster, but would silently drop a different file that overlaps. The command waits for the comparison before it sends past the frontier,
 so that a conflicting file cannot append to a stream or close it. Whether a row is late depends on the input alone, never on the clock,
 so a rerun sends the same rows.
+
+## One columnar path for every format
+
+Only plain CSV went from bytes to columns. Now each format scans into one assembler, which also evaluates `set`. The table gives user
+CPU seconds of `run` on 5 million rows of 9 columns, alternately, with 4 processors of a machine that other work loaded. A file of
+1,000 rows takes 2.4 to 3.1 s in every format.
+
+| Input | Before | The assembler alone, one run | With the second change | That change |
+|---|---|---|---|---|
+| CSV | 7.2, 7.3, 7.6 | 8.4 | 7.4, 7.8, 7.5 | None |
+| Whitespace | 10.8, 9.7, 12.6 | 8.3 | 7.5, 8.2, 9.0 | None |
+| JSON Lines | 16.3, 15.8, 17.7 | 14.1 | 12.3, 12.6, 13.2 | The line cutter ignores quotes |
+| `set` with MJD and coordinates | 19.2, 21.8, 23.4 | 16.4 | 9.9, 11.3, 11.0 | `hh:mm:ss.s` is parsed without a regular expression |
+| Parquet | | 8.8 | 7.7, 8.6, 8.1 | Snappy is called directly |
+
+CSV pays about 3% for the shared code. JSON Lines is now the slowest; a hand-written scanner was not tried, since it would have to
+accept exactly what Jackson does.
+
+Into a cluster, every format takes 8 to 13 s for 4 million rows, so parsing is not the limit there. The cost per segment of naming
+3,000 streams is a guess at the cause, not tested. On a machine with a load average of 100, an unpaced source overloaded the starved
+nodes: Kafka fell to 80,000 rows/s, and TCP input once went 41 s without an acknowledgement. Every result was right. The cause of that
+pause was not found.
+
+## Variants of real files
+
+242 variants of five samples gave one kind of silent misread: with `null = '-9999'`, the spelling `-9999.0` was read as a value. A
+numeric marker now matches any spelling. A title line in a file without a header chose the delimiter for all rows; it is now one bad
+row. NUL bytes before the header are reported as an encoding error, which names UTF-16.
