@@ -71,7 +71,7 @@ accept exactly what Jackson does.
 Into a cluster, every format takes 8 to 13 s for 4 million rows, so parsing is not the limit there. The cost per segment of naming
 3,000 streams is a guess at the cause, not tested. On a machine with a load average of 100, an unpaced source overloaded the starved
 nodes: Kafka fell to 80,000 rows/s, and TCP input once went 41 s without an acknowledgement. Every result was right. The cause of that
-pause was not found.
+pause was not found. HTTP segments, timed once under that load, took 8.9 s for 1,000 rows and 98 s for 4 million; they are not tuned.
 
 ## Variants of real files
 
