@@ -114,6 +114,17 @@ reachable (seeds 1 to 3). It now waits for a status from every node.
 including a restart of all nodes and an erased region, and no violation of any check. The worst latency was 2.43 s and the
 worst correction 1.59 s. The earlier seeds were not run again, so the open findings above stand.
 
+## The first long run on 36 nodes
+
+`bench faults --regions 12 --nodes-per-region 3 --rate 400000 --duration 30m --seed 8191` on 7679401, beside builds and tests. It was
+stopped after 9 minutes and 35 faults, since it had already failed, so the final replay did not run. The running checks reported no
+wrong, lost or repeated stable row. They print the first violation of each check and fault:
+
+| Check | Fault | Finding |
+|---|---|---|
+| `FRESHNESS` | Two restarts of all nodes | Rows sent in the first second came after 3.11 and 3.18 s. The machine's CPU was 90 to 94% busy with 36 cold JVMs. |
+| `MISSING_INPUT` | The same two, and a query created before a pause | A tentative span lacked rows of a site that it did not name as absent. |
+
 ## Bad input
 
 About 30 bad statements, 25 bad HTTP bodies and paths, 9 bad files and 17 bad handshakes and frames went to a cluster of two nodes. No node
