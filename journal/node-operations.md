@@ -44,7 +44,7 @@ restarts with `ingest` and `subscribe` running. The record counted each of 7,120
 
 36 nodes, 400,000 tuples/s, 200 queries, seed 7101, on 32 threads with a load average near 80 from other work: 255 s for all
 nodes, nothing lost, and p99 latency 1.9 s. 68 of 3,378,969 required rows were late, the worst after 6.8 s: 66 of `brightest` and 2
-of `site_cluster`. They were due within 3 s after 4 of the 36 kills. The cause was not isolated. Stable output lags by about 10 s
+of `site_cluster`. They were due within 3 s after 4 of the 36 kills. Stable output lags by about 10 s
 after a kill and the kills are 7 s apart, so a kill often overlaps the previous correction: the check asks for a current replica,
 not for a stable query. Waiting for stable queries was not tried; it would need an exception for sites that are down anyway.
 
@@ -52,3 +52,28 @@ The late `brightest` rows that were inspected came from the region whose node ha
 same seed, with only the 39 queries of those two families (`--queries '(brightest|site_cluster).*' --warmup 4s`), took 91 s and had
 none of 110,503 rows late, with a maximum of 2.0 s. It does not show that the miss is fixed: the build had later freshness fixes,
 but the query load and the machine's load were also lower.
+
+### Cause of the late `brightest` rows
+
+All 66 were four input rows, sent 2.0 to 4.2 s after the kill of an ingest member of their region. Where a tentative version of
+their 10 s window was inspected, it had a later row of the same site, so the scan's input had a gap.
+
+1. A restarted member gets live segments at once, and the log that it missed in the background. Its scans pass over the gap, and
+   name that input as absent for one lookback.
+2. A consumer returned to its preferred member as soon as that delivered, whatever it lacked.
+3. Stable output usually replaces such a window in time. In all three cases the next node was killed less than 2 s before the
+   window's end, which delays stable output.
+
+Commit 735cdcc, which that build lacked, removed step 2. A member is not healthy while another lacks less input, and one that begins
+to lack input is compared with the next for 1 s.
+
+The simulation had not shown this, since its background work and `BULK` frames are never slow. `SimulatedProcess.delayBackground`
+now delays both. `NodeOperationsTest.rollingRestartWithSlowCatchUpDeliversEveryWindowInTime` does so for 8 s after each restart, and
+requires every row of a 10 s ranking within 3 s. Of seeds 1 to 12, five fail without those two conditions of
+`FeedReceiver.isHealthy`, and none with them.
+
+The full benchmark then passed with the same seed on a less loaded machine: 143 s for all nodes, none of 2,044,900 required rows
+late, and a maximum of 2.4 s.
+
+Two things are open. The 2 late `site_cluster` rows, whose bound is 1 s, have no known cause. And the comparison ends after 1 s even
+if the other member's new scan has not delivered yet, so an overloaded region might still keep the worse member; no run has shown that.

@@ -2,20 +2,34 @@ package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Row;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
 class NodeOperationsTest {
+    private static final String SITE_RANKING = """
+            SELECT site, id, row_rank
+            FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end, site
+                                               ORDER BY amount DESC, id) AS row_rank
+                  FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND)))
+            WHERE row_rank <= 10""";
+
     @Test
     void allMembersOfAPartitionAreDrainedWhileDataFlows() {
         Simulation simulation = new Simulation(
@@ -49,6 +63,40 @@ class NodeOperationsTest {
             simulation.getWorld().getProcess(node.name()).restart();
         }
         simulation.verify();
+    }
+
+    /** A restarted member serves scans before it has read the log that it missed, and a window keeps that gap for 10 s. */
+    @Test
+    void rollingRestartWithSlowCatchUpDeliversEveryWindowInTime() {
+        Simulation simulation = new Simulation(2, Scenarios.THREE_REGIONS, List.of());
+        SimulatedWorld world = simulation.getWorld();
+        // Consecutive queries prefer different ingest members.
+        Map<RecordReader, Set<Row>> timelyRowsByReader = new LinkedHashMap<>();
+        for (String name : List.of("first_ranking", "second_ranking")) {
+            simulation.getCluster().executeSql("CREATE QUERY " + name + " WITH (max_delay = '3s') AS " + SITE_RANKING);
+            RecordReader reader = new RecordReader(simulation, name, BEGINNING);
+            Set<Row> timelyRows = new HashSet<>();
+            timelyRowsByReader.put(reader, timelyRows);
+            collectTimelyRows(simulation, reader, timelyRows);
+        }
+
+        for (ClusterConfig.Node node : simulation.getCluster().getConfig().nodes()) {
+            waitUntilSafe(world, simulation.getCluster(), node.name());
+            world.getProcess(node.name()).crash();
+            world.runFor(1500 * MILLISECOND);
+            world.getProcess(node.name()).restart();
+            world.getProcess(node.name()).delayBackground(8 * SECOND);
+        }
+        world.runFor(15 * SECOND);
+
+        timelyRowsByReader.forEach((reader, timelyRows) -> {
+            assertThat(reader.getFrontier()).isGreaterThan(simulation.getEventTime() - 3 * SECOND);
+            assertThat(reader.getStableRows())
+                    .isNotEmpty()
+                    .filteredOn(row -> row.time() < simulation.getEventTime() - 3 * SECOND && !timelyRows.contains(row))
+                    .as("rows that arrived after max_delay")
+                    .isEmpty();
+        });
     }
 
     @Test
@@ -93,6 +141,14 @@ class NodeOperationsTest {
         script.commitSegment(1, 0, 10, new ScriptedCluster.Reading(5, 7));
         script.waitUntilStable(reader, 10);
         assertThat(reader.formatStableValues()).containsExactly("[7.0]");
+    }
+
+    /** Every 100 ms from now on, adds the reader's rows whose result time is at most 3 s old to {@code timelyRows}. */
+    private static void collectTimelyRows(Simulation simulation, RecordReader reader, Set<Row> timelyRows) {
+        Stream.concat(reader.getStableRows().stream(), reader.getTentativeRows().stream())
+                .filter(row -> simulation.getEventTime() - row.time() <= 3 * SECOND)
+                .forEach(timelyRows::add);
+        simulation.getWorld().schedule(100 * MILLISECOND, () -> collectTimelyRows(simulation, reader, timelyRows));
     }
 
     private static void setState(SimulatedCluster cluster, String node, NodeState state) {

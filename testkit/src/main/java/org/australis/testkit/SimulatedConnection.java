@@ -22,6 +22,7 @@ final class SimulatedConnection implements Transport.Connection {
     private @Nullable SimulatedConnection peer;
     private boolean established;
     private boolean closed;
+    private boolean deliversInBackground;
     private long transmissionEndTime;
     private long stallTime;
 
@@ -45,6 +46,16 @@ final class SimulatedConnection implements Transport.Connection {
         transmissionEndTime = Math.max(transmissionEndTime, events.getTime()) + network.recordFrame(frame);
         byte[] deliveredFrame = network.interceptFrame(transport.getScheduler().getProcessName(), frame);
         enqueue(false, () -> getPeer().notifyFrame(deliveredFrame));
+    }
+
+    @Override
+    public void deliverInBackground() {
+        deliversInBackground = true;
+    }
+
+    @Override
+    public boolean hasUndeliveredFrames() {
+        return getReadDelayNanos() > 0 && peer != null && !peer.packets.isEmpty();
     }
 
     @Override
@@ -114,7 +125,9 @@ final class SimulatedConnection implements Transport.Connection {
     }
 
     private void enqueue(boolean closing, Runnable delivery) {
-        long arrivalTime = Math.max(transmissionEndTime, events.getTime()) + drawDelay();
+        long arrivalTime = Math.max(transmissionEndTime, events.getTime())
+                + drawDelay()
+                + getPeer().getReadDelayNanos();
         if (packets.isEmpty()) {
             events.add(arrivalTime - events.getTime(), this::deliverPackets);
         }
@@ -145,6 +158,10 @@ final class SimulatedConnection implements Transport.Connection {
     private boolean isPathWorking() {
         SimulatedProcess receiver = getPeer().transport.getProcess();
         return receiver.isPoweredOn() && !network.isBlocked(transport.getProcess(), receiver);
+    }
+
+    private long getReadDelayNanos() {
+        return deliversInBackground ? transport.getScheduler().getBackgroundDelayNanos() : 0;
     }
 
     private long drawDelay() {

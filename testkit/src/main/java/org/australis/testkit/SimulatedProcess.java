@@ -105,6 +105,11 @@ public final class SimulatedProcess {
         disk.losePower();
     }
 
+    /** Starts no background task and reads no background frame for {@code durationNanos}, like a saturated event loop. */
+    public void delayBackground(long durationNanos) {
+        requireRun().scheduler().delayBackground(durationNanos);
+    }
+
     /** Freezes the process, as SIGSTOP does. The kernel still accepts connections and frames. */
     public void pause() {
         requireRun().scheduler().pause();

@@ -24,6 +24,7 @@ final class SimulatedScheduler implements Scheduler {
             Comparator.comparingLong(BackgroundTask::order).thenComparingLong(BackgroundTask::sequence));
     private final List<EventQueue.Event> deferredEvents = new ArrayList<>();
     private long nextBackgroundSequence;
+    private long backgroundStartTime;
     private boolean paused;
     private boolean stopped;
 
@@ -91,6 +92,14 @@ final class SimulatedScheduler implements Scheduler {
         }
     }
 
+    void delayBackground(long durationNanos) {
+        backgroundStartTime = events.getTime() + durationNanos;
+    }
+
+    long getBackgroundDelayNanos() {
+        return Math.max(0, backgroundStartTime - events.getTime());
+    }
+
     void pause() {
         paused = true;
     }
@@ -115,7 +124,7 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     private void scheduleBackgroundTask() {
-        schedule(1 + random.nextLong(MAX_BACKGROUND_TASK_NANOS), () -> {
+        schedule(getBackgroundDelayNanos() + 1 + random.nextLong(MAX_BACKGROUND_TASK_NANOS), () -> {
             BackgroundTask task = backgroundTasks.remove();
             if (!backgroundTasks.isEmpty()) {
                 scheduleBackgroundTask();
