@@ -44,6 +44,18 @@ messages have proved, and reports them in its hello. A restarted voter waits up 
 timeout would be safe against any rollback, but with three voters, one lost region and one restart would then stop the
 catalog for good.
 
+The boot memory detects a rollback without a reboot. With a reboot, no rule can be both safe and available. Let A and B commit
+an entry that C lacks, and let B then reboot with an older disk while A is silent. B and C have the same disks and messages as if
+the entry had never existed, B had lost power and A were gone. They must elect a leader in both schedules or in neither.
+
+| Option (reasoned, none built) | Outcome |
+|---|---|
+| After a reboot, wait for every voter | With three voters, one gone and one reboot stop the catalog, and with it the ingest set changes that the lost node requires. |
+| Compare with the copies on other nodes | Narrows the case, but those that saw the entry may be silent together with A. |
+| Commit on more than a majority | With three voters, no commit while one is gone. |
+
+The timeout stays, and the manual lists it as a [violation](../docs/guarantees.md#known-violations).
+
 ## What the random fault test found
 
 | Symptom | Cause | Fix |
