@@ -1,0 +1,131 @@
+package org.australis.cluster.fragment;
+
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.log.EncodedEntry;
+import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.store.PartitionStore;
+import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.cluster.metadata.TableEntry;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.io.Environment;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.TimeGrid;
+import org.australis.core.time.Timestamps;
+import org.australis.dpc.Bucket;
+import org.australis.dpc.Fragment;
+import org.australis.dpc.FragmentProgram;
+import org.australis.dpc.Lane;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.PlanNode;
+import org.australis.cluster.metadata.PartitionId;
+import org.australis.testkit.SimulatedWorld;
+
+/** A scan that counts the rows of a {@link PartitionStore} per pane of 100 ticks, and restarts when the store resets it. */
+final class ScanFixture implements Fragment.Output {
+    static final long TICK = SECOND / 10;
+    static final long PANE = 100 * TICK;
+
+    private static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP));
+    private static final PlanNode PLAN = new PlanNode.WindowAggregate(
+            new PlanNode.Input(0, SCHEMA), PlanNode.WindowAggregate.Phase.SINGLE, 0, PANE, PANE, -1, List.of(),
+            List.of(new AggregateCall(AggregateCall.Kind.COUNT, -1, DataType.BIGINT, false, new Field("row_count", DataType.BIGINT))));
+
+    private final SimulatedWorld world = new SimulatedWorld(1);
+    private final Environment environment = world.addProcess("node", "region").start();
+    final PartitionStore store = new PartitionStore(
+            environment, "copy", new TableDefinition("events", SCHEMA, false, 0, -1, -1, Map.of()), 64 << 10);
+    private final List<Bucket> buckets = new ArrayList<>();
+    private final long lookback;
+    private ScanInput input;
+    private Fragment fragment;
+
+    ScanFixture(long lookback) {
+        this.lookback = lookback;
+        createStream("a", 0);
+        startScan();
+    }
+
+    /** Returns the segment of one stream for one tick. */
+    static EncodedEntry createSegment(int streamIndex, int tick, int rowCount) {
+        long[] times = LongStream.range(tick * TICK, tick * TICK + rowCount).toArray();
+        Batch rows = new Batch(rowCount, times, new Column[] {new Column.Longs(times, null)});
+        BitSet streams = BitSet.valueOf(new long[] {1L << streamIndex});
+        return SegmentRows.encode(LogEntry.Segment.describe(streams, tick * TICK, (tick + 1) * TICK, rows), rows).encoded();
+    }
+
+    void createStream(String name, int startTick) {
+        commitEntry(EncodedEntry.encode(new LogEntry.StreamCreation(List.of(new TableEntry.Stream(name, "", "region", startTick * TICK, 0)))));
+    }
+
+    /** Appends {@code entry} as backlog and commits the log. */
+    void commitEntry(EncodedEntry entry) {
+        store.append(entry, null, PartitionView.NO_ORIGIN);
+        commitLog();
+    }
+
+    void commitLog() {
+        store.commit(store.getLog().getLastIndex());
+    }
+
+    /** Runs the simulation for one tick and returns the monotonic time. */
+    long runTick() {
+        world.runFor(TICK);
+        return environment.clock().monotonicNanos();
+    }
+
+    /** Only promotion gives the stable lane a cursor beyond the committed input. */
+    boolean hasPromotedLane() {
+        return fragment.getOldestCursor() > input.getUnion().getStableFrontier();
+    }
+
+    /** Returns every stable or every tentative count that was emitted for a pane. */
+    List<Long> listCounts(int paneIndex, boolean isStable) {
+        return buckets.stream()
+                .filter(bucket -> bucket.missing().isEmpty() == isStable)
+                .map(bucket -> bucket.rows().slice(paneIndex * PANE, (paneIndex + 1) * PANE))
+                .filter(rows -> !rows.isEmpty())
+                .map(rows -> rows.getLongs(2)[0])
+                .toList();
+    }
+
+    @Override
+    public void emit(Bucket bucket, long originNanos, boolean isRevision) {
+        buckets.add(bucket);
+    }
+
+    @Override
+    public void onFailure(RuntimeException error) {
+        world.fail(error);
+    }
+
+    private void startScan() {
+        BitSet streams = new BitSet();
+        streams.set(0, store.getView().getStreams().size());
+        ScanInput.Key key = new ScanInput.Key(new PartitionId("events", "region"), false, streams, Timestamps.END, 0, SECOND, TimeGrid.FINEST);
+        input = new ScanInput(environment, key, store.getView(), this::restartScan);
+        input.start();
+        FragmentProgram program = new FragmentProgram(
+                PipelineCompiler.compile(PLAN, new PipelineOptions(0, Map.of(), 1 << 20)), 0, lookback, input.describeBacklog());
+        fragment = new Fragment(environment, program, input.getUnion(), Lane.createEmpty(program, 0), Fragment.Backlog.SKIP, this);
+        fragment.start();
+    }
+
+    private void restartScan() {
+        fragment.close();
+        input.close();
+        environment.scheduler().execute(this::startScan);
+    }
+}
