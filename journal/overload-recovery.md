@@ -46,6 +46,12 @@ replica's during a pause. That version lacks the subscriber's own side. A feed n
 Comparing with the preceding segment was not enough, since one pause then changed the view for good. A subscriber on the
 *smaller* side of a split still changes to the larger side's view.
 
+## Why promotion is safe
+
+A promoted lane has read uncommitted rows. If the log later has other rows, discards them or gains a stream, the store resets its
+scans. If rows were absent, the lane is not promoted for one lookback. `LanePromotionTest` found no wrong stable row in 13 cases;
+with the reset after discarded offers and the absence and revision checks removed, 9 of them fail.
+
 ## Still open
 
 - The 49 late rows were due in the first 3 s after healing, and the sampled pairs all had input from the region of the busiest member.

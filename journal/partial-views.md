@@ -27,6 +27,15 @@ in the draw, they were the largest kind among 17 failures in 1,000 seeds.
   now say whether the input has returned, and current absence weighs four times as much.
 - Bridge offers first used `CONTROL` connections to save heartbeats. Those reconnect too slowly after healing.
 
+## Review of the sealed connections
+
+- Both names, both nonces and the direction are in each key, so replay, reflection, reordering and a changed name fail.
+- All nodes share the secret, so it proves any name. With a read token, a removed node could have opened Raft or replication
+  sessions as another node. A bridged connection now permits only `FEED`. Signing with the node's key would close the rest; it is not built.
+- The limits of 1 KiB for a handshake and 1 MiB for a frame were not applied. They are now checked before decryption.
+- Nonces come from the process's generator, which has a random 64-bit seed, so that simulations stay deterministic. They are
+  predictable. Keys need only their uniqueness, and no secret comes from that generator.
+
 ## Limits
 
 A path has one relay. Two overlapping non-transitive splits can need two.

@@ -49,8 +49,13 @@ class DeploymentTest {
                         "certificates/a.crt",
                         "certificates/a.key",
                         "australis-a.service");
-        for (String secret :
-                List.of("ca.key", "admin.token", "certificates/b.key", "deploy/nodes/a/certificates/a.key")) {
+        for (String secret : List.of(
+                "ca.key",
+                "admin.token",
+                "bridge.secret",
+                "deploy/nodes/a/bridge.secret",
+                "certificates/b.key",
+                "deploy/nodes/a/certificates/a.key")) {
             assertThat(Files.getPosixFilePermissions(root.resolve(secret)))
                     .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         }

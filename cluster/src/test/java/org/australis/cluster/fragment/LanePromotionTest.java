@@ -37,7 +37,12 @@ class LanePromotionTest {
         scan.runTick();
         // Without live input, the restarted scan leaves the pane to a recomputation from the log.
         assertThat(scan.listCounts(2, true)).isEmpty();
-        assertThat(scan.store.getView().readBacklog(200 * TICK, 300 * TICK).get().rowCount()).isEqualTo(35);
+        assertThat(scan.store
+                        .getView()
+                        .readBacklog(200 * TICK, 300 * TICK)
+                        .get()
+                        .rowCount())
+                .isEqualTo(35);
     }
 
     @Test

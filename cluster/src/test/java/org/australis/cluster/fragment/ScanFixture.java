@@ -12,6 +12,7 @@ import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.store.SegmentRows;
+import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
@@ -30,7 +31,6 @@ import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
-import org.australis.cluster.metadata.PartitionId;
 import org.australis.testkit.SimulatedWorld;
 
 /** A scan that counts the rows of a {@link PartitionStore} per pane of 100 ticks, and restarts when the store resets it. */
@@ -40,8 +40,15 @@ final class ScanFixture implements Fragment.Output {
 
     private static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP));
     private static final PlanNode PLAN = new PlanNode.WindowAggregate(
-            new PlanNode.Input(0, SCHEMA), PlanNode.WindowAggregate.Phase.SINGLE, 0, PANE, PANE, -1, List.of(),
-            List.of(new AggregateCall(AggregateCall.Kind.COUNT, -1, DataType.BIGINT, false, new Field("row_count", DataType.BIGINT))));
+            new PlanNode.Input(0, SCHEMA),
+            PlanNode.WindowAggregate.Phase.SINGLE,
+            0,
+            PANE,
+            PANE,
+            -1,
+            List.of(),
+            List.of(new AggregateCall(
+                    AggregateCall.Kind.COUNT, -1, DataType.BIGINT, false, new Field("row_count", DataType.BIGINT))));
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final Environment environment = world.addProcess("node", "region").start();
@@ -63,11 +70,13 @@ final class ScanFixture implements Fragment.Output {
         long[] times = LongStream.range(tick * TICK, tick * TICK + rowCount).toArray();
         Batch rows = new Batch(rowCount, times, new Column[] {new Column.Longs(times, null)});
         BitSet streams = BitSet.valueOf(new long[] {1L << streamIndex});
-        return SegmentRows.encode(LogEntry.Segment.describe(streams, tick * TICK, (tick + 1) * TICK, rows), rows).encoded();
+        return SegmentRows.encode(LogEntry.Segment.describe(streams, tick * TICK, (tick + 1) * TICK, rows), rows)
+                .encoded();
     }
 
     void createStream(String name, int startTick) {
-        commitEntry(EncodedEntry.encode(new LogEntry.StreamCreation(List.of(new TableEntry.Stream(name, "", "region", startTick * TICK, 0)))));
+        commitEntry(EncodedEntry.encode(
+                new LogEntry.StreamCreation(List.of(new TableEntry.Stream(name, "", "region", startTick * TICK, 0)))));
     }
 
     /** Appends {@code entry} as backlog and commits the log. */
@@ -114,12 +123,17 @@ final class ScanFixture implements Fragment.Output {
     private void startScan() {
         BitSet streams = new BitSet();
         streams.set(0, store.getView().getStreams().size());
-        ScanInput.Key key = new ScanInput.Key(new PartitionId("events", "region"), false, streams, Timestamps.END, 0, SECOND, TimeGrid.FINEST);
+        ScanInput.Key key = new ScanInput.Key(
+                new PartitionId("events", "region"), false, streams, Timestamps.END, 0, SECOND, TimeGrid.FINEST);
         input = new ScanInput(environment, key, store.getView(), this::restartScan);
         input.start();
         FragmentProgram program = new FragmentProgram(
-                PipelineCompiler.compile(PLAN, new PipelineOptions(0, Map.of(), 1 << 20)), 0, lookback, input.describeBacklog());
-        fragment = new Fragment(environment, program, input.getUnion(), Lane.createEmpty(program, 0), Fragment.Backlog.SKIP, this);
+                PipelineCompiler.compile(PLAN, new PipelineOptions(0, Map.of(), 1 << 20)),
+                0,
+                lookback,
+                input.describeBacklog());
+        fragment = new Fragment(
+                environment, program, input.getUnion(), Lane.createEmpty(program, 0), Fragment.Backlog.SKIP, this);
         fragment.start();
     }
 

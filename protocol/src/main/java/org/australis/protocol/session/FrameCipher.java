@@ -12,7 +12,7 @@ import javax.crypto.spec.SecretKeySpec;
 final class FrameCipher {
     private static final String KEY_DERIVATION = "HmacSHA256";
     private static final int IV_BYTES = 12;
-    private static final int TAG_BITS = 128;
+    static final int TAG_BYTES = 16;
 
     private final Cipher cipher;
     private final SecretKeySpec key;
@@ -48,7 +48,7 @@ final class FrameCipher {
                 mode,
                 key,
                 new GCMParameterSpec(
-                        TAG_BITS,
+                        TAG_BYTES * Byte.SIZE,
                         ByteBuffer.allocate(IV_BYTES).putLong(frameCount++).array()));
         return cipher.doFinal(frame);
     }

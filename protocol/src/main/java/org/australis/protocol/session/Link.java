@@ -296,6 +296,13 @@ final class Link {
             refusePeer(principal.createForbiddenError("service " + service));
             return;
         }
+        // A removed node still has the bridge secret, which proves any name, so the secret grants only what bridges
+        // need.
+        if (connection instanceof SealedConnection && service != Service.FEED) {
+            refusePeer(new AustralisException(
+                    AustralisException.Code.FORBIDDEN, "a bridged connection does not permit service " + service));
+            return;
+        }
         if (principal.role() != Role.NODE && sessions.size() >= MAX_CLIENT_SESSION_COUNT) {
             refusePeer(new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,

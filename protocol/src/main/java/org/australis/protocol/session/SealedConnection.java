@@ -30,6 +30,7 @@ final class SealedConnection implements Transport.Connection {
     private Transport.@Nullable Handler handler;
     private @Nullable Ciphers ciphers;
     private String peerName = "";
+    private int maxFrameBytes = Transport.MAX_FRAME_BYTES;
 
     SealedConnection(Identity identity, Consumer<byte[]> packetSender, Runnable carrierCloser) {
         this.identity = identity;
@@ -60,7 +61,10 @@ final class SealedConnection implements Transport.Connection {
         try {
             if (ciphers == null) {
                 receiveHello(packet, handler);
+            } else if (packet.length > maxFrameBytes + FrameCipher.TAG_BYTES) {
+                abortConnection("a bridged frame exceeds " + maxFrameBytes + " bytes");
             } else {
+                maxFrameBytes = Transport.MAX_FRAME_BYTES;
                 handler.onFrame(ciphers.incoming().decryptFrame(packet));
             }
         } catch (GeneralSecurityException | AustralisException exception) {
@@ -92,7 +96,12 @@ final class SealedConnection implements Transport.Connection {
         }
     }
 
-    /** The name is part of the keys, so any frame that has been decrypted proves it. */
+    @Override
+    public void limitFirstFrame(int maxBytes) {
+        maxFrameBytes = maxBytes;
+    }
+
+    /** The name is part of the keys, so any frame that has been decrypted proves that a holder of the secret claims it. */
     @Override
     public String getCertifiedName() {
         return peerName;

@@ -63,6 +63,56 @@ class SealedConnectionTest {
         assertThat(dialer.closed).isTrue();
     }
 
+    @Test
+    void skippedPacketClosesTheConnection() {
+        Peer target = connectTo(new Peer("b", "secret"));
+        dialer.sealFrame();
+        target.assertRefusal(dialer.sealFrame());
+    }
+
+    @Test
+    void changedDialerNameIsRefused() {
+        Peer target = new Peer("b", "secret");
+        target.connection.acceptDialer(target);
+        dialer.connection.dialNode("b", dialer);
+        byte[] hello = dialer.packets.getFirst().clone();
+        hello[1] = 'c';
+        target.connection.receivePacket(hello);
+        assertThat(target.connection.getCertifiedName()).isEqualTo("c");
+        dialer.connection.receivePacket(target.packets.getFirst());
+        target.assertRefusal(dialer.sealFrame());
+    }
+
+    @Test
+    void twoDialersCannotBeConnected() {
+        Peer otherDialer = new Peer("b", "secret");
+        dialer.connection.dialNode("b", dialer);
+        otherDialer.connection.dialNode("a", otherDialer);
+        dialer.connection.receivePacket(otherDialer.packets.getFirst());
+        otherDialer.connection.receivePacket(dialer.packets.getFirst());
+        otherDialer.assertRefusal(dialer.sealFrame());
+    }
+
+    @Test
+    void oversizedFirstFrameIsRefused() {
+        Peer target = connectTo(new Peer("b", "secret"));
+        target.connection.limitFirstFrame(FRAME.length - 1);
+        target.assertRefusal(dialer.sealFrame());
+    }
+
+    @Test
+    void laterFramesHaveTheTransportLimit() {
+        Peer target = connectTo(new Peer("b", "secret"));
+        target.connection.limitFirstFrame(FRAME.length);
+        target.connection.receivePacket(dialer.sealFrame());
+        dialer.connection.send(new byte[Transport.MAX_FRAME_BYTES]);
+        target.connection.receivePacket(dialer.packets.getLast());
+        assertThat(target.frames).hasSize(2);
+        target.frames.clear();
+        dialer.connection.send(new byte[Transport.MAX_FRAME_BYTES + 1]);
+        target.assertRefusal(dialer.packets.getLast());
+    }
+
     private Peer connectTo(Peer target) {
         target.connection.acceptDialer(target);
         dialer.connection.dialNode("b", dialer);
