@@ -33,12 +33,14 @@ One file per design decision: the problem, the options, the measurements and wha
 | [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
 | [memory-quotas](memory-quotas.md) | Memory quotas |
 | [mergeable-aggregates](mergeable-aggregates.md) | Variances, ARG_MAX and ARRAY_AGG that do not depend on order |
+| [new-user-trial](new-user-trial.md) | New-user trial |
 | [node-heap](node-heap.md) | A node's heap of 256 MiB |
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |
 | [one-redo-per-fragment](one-redo-per-fragment.md) | One replica redoes, and its peers copy |
 | [operator-tuning](operator-tuning.md) | Tuning the operators |
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
 | [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
+| [partial-views](partial-views.md) | Replicas with different views |
 | [peer-comparison](peer-comparison.md) | Comparing with Flink, Jet and a hand-written loop |
 | [placement](placement.md) | Placement and the delay budget |
 | [planted-bugs](planted-bugs.md) | Can the tests fail? |
@@ -48,16 +50,19 @@ One file per design decision: the problem, the options, the measurements and wha
 | [query-start](query-start.md) | What a query's start means |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
 | [result-time](result-time.md) | Result times and derived time columns |
+| [review-of-checks](review-of-checks.md) | Review of changed tests and checks |
 | [revision](revision.md) | Late input during an outage |
 | [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [session-layer](session-layer.md) | Session layer |
 | [simulation](simulation.md) | Whole-cluster simulation |
+| [soak](soak.md) | Driving the soak's violations down |
 | [source-spool](source-spool.md) | A source that survives its own crash |
 | [spool-quota](spool-quota.md) | How much a blocked replica spools |
 | [stable-and-tentative-lanes](stable-and-tentative-lanes.md) | Correcting without going silent |
 | [temporal-join](temporal-join.md) | Temporal join |
+| [ten-minute-split](ten-minute-split.md) | The first ten-minute split on 300 nodes |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |
 | [timestamp-cursor](timestamp-cursor.md) | The cursor, and the order of rows |
 | [value-index](value-index.md) | Joins on a hot key |
