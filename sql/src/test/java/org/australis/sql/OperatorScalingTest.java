@@ -5,14 +5,18 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
@@ -38,6 +42,7 @@ class OperatorScalingTest {
     private static final int LARGE_ROW_COUNT = Integer.getInteger(ROW_COUNT_PROPERTY, 50_000);
     private static final int BATCH_ROW_COUNT = 500;
     private static final int RUN_COUNT = 3;
+    private static final int CALL_COUNT = 51;
 
     /** Linear growth is 10 and quadratic growth is 100. Sorting and cache misses account for the margin. */
     private static final int MAX_TIME_RATIO = 50;
@@ -140,8 +145,62 @@ class OperatorScalingTest {
         assertThat(indexed.peakRetainedBytes()).isGreaterThan(unindexed.peakRetainedBytes());
     }
 
-    /** Returns the lowest CPU time of several runs. */
-    private static Cost measureCost(String template, int rowCount, boolean hasOneKey) {
+    /** The state is that after 95% of the rows. The figures are microseconds of CPU time. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiterString = "==>", quoteCharacter = '~', textBlock = """
+            Aggregate state ==> SELECT COUNT(*), MAX(x), AVG(x) FROM $w GROUP BY window_end, k
+            Join state ==> SELECT * FROM t l JOIN t s ON $b AND ABS(l.x - s.x) < $e
+            Session state ==> SELECT COUNT(*), MAX(x), AVG(x) FROM TABLE(SESSION($k, $s)) GROUP BY window_start, window_end, k
+            """)
+    void checkpointGrowsLinearly(String name, String select) {
+        assumeTrue(name.matches(System.getProperty("scaling.cases", ".*")));
+        long largeBytes = measureCheckpoint(name, select, LARGE_ROW_COUNT);
+        assertThat(largeBytes).isLessThan(MAX_STATE_RATIO * measureCheckpoint(name, select, LARGE_ROW_COUNT / 10));
+    }
+
+    /** Returns the size of the checkpoint, and prints the times of fork, checkpoint and restore if figures are enabled. */
+    private static long measureCheckpoint(String name, String template, int rowCount) {
+        PipelineFactory factory = compileTemplate(template, rowCount);
+        Pipeline pipeline = factory.create();
+        List<Batch> batches = generateBatches(rowCount, rowCount / 10);
+        for (Batch batch : batches.subList(0, batches.size() * 95 / 100)) {
+            pipeline.accept(0, batch);
+            pipeline.advance(batch.times()[BATCH_ROW_COUNT - 1] + 1);
+        }
+        byte[] checkpoint = encodeCheckpoint(pipeline);
+        if (System.getProperty(ROW_COUNT_PROPERTY) != null) {
+            System.out.printf(
+                    Locale.ROOT,
+                    "| %s | %,d | %,d | %,.1f | %,.0f | %,.0f |%n",
+                    name,
+                    Math.ceilDiv(pipeline.estimateStateBytes(), 1024),
+                    Math.ceilDiv(checkpoint.length, 1024),
+                    measureMedianMicros(pipeline::fork),
+                    measureMedianMicros(() -> encodeCheckpoint(pipeline)),
+                    measureMedianMicros(() -> factory.restore(new WireReader(checkpoint))));
+        }
+        return checkpoint.length;
+    }
+
+    private static byte[] encodeCheckpoint(Pipeline pipeline) {
+        WireWriter writer = new WireWriter();
+        pipeline.writeCheckpoint(writer);
+        return writer.toByteArray();
+    }
+
+    private static double measureMedianMicros(Supplier<Object> operation) {
+        long[] cpuNanos = new long[CALL_COUNT];
+        for (int call = 0; call < CALL_COUNT; call++) {
+            long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+            Object result = operation.get();
+            cpuNanos[call] = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+            assertThat(result).isNotNull();
+        }
+        Arrays.sort(cpuNanos);
+        return cpuNanos[CALL_COUNT / 2] / 1000.0;
+    }
+
+    private static PipelineFactory compileTemplate(String template, int rowCount) {
         String select = template.replace("$k", "TABLE t PARTITION BY k, DESCRIPTOR(ts)")
                 .replace("$w", "TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), $s))")
                 .replace("$s", "INTERVAL '10' SECOND")
@@ -154,12 +213,17 @@ class OperatorScalingTest {
         BoundQuery query = new NameResolver(CATALOG).bindQuery(text);
         PlanNode root = OperatorPlanner.planQuery(query.relation(), query.schema(), text.start())
                 .root();
-        PipelineFactory factory = PipelineCompiler.compile(
+        return PipelineCompiler.compile(
                 root,
                 new PipelineOptions(
                         Timestamps.BEGINNING,
                         Map.of("r", Batch.concatenate(generateBatches(rowCount / 10, 1))),
                         Long.MAX_VALUE));
+    }
+
+    /** Returns the lowest CPU time of several runs. */
+    private static Cost measureCost(String template, int rowCount, boolean hasOneKey) {
+        PipelineFactory factory = compileTemplate(template, rowCount);
         List<Batch> batches = generateBatches(rowCount, hasOneKey ? 1 : rowCount / 100);
         long bestNanos = Long.MAX_VALUE;
         long peakStateBytes = 0;
