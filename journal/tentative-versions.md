@@ -22,3 +22,23 @@ While commits were blocked, both members held their uncommitted input until the 
 the restarted member answered. That member had lost the origins of 0.7 s of input, so the rows were 230 ms late. The hedge is now kept
 until the preferred member has delivered a segment, by when the other has delivered everything older. Storing origins was rejected:
 they are monotonic-clock values, which mean nothing after a reboot.
+
+## A revision under the label of the version that it replaces
+
+The history checker's `MISSING_INPUT` found tentative spans without the rows of sites that they did not name as absent: 70 events
+after three faults on 36 nodes (seed 8191), and 15 after a split on 9 nodes (seed 698699).
+
+A revision can weigh more than the version that it improves, if it lists both an absent fragment and the sites that the fragment had
+hidden. So a replica published every heavier revision under its earlier list of missing input. That assumed that a replica's input only
+grows. It does not: a feed also takes a version that lacks *other* input, if it weighs less or by the rule above. The next revision
+then lacked rows that the earlier list declared present. The evidence fits: `absent r12[23]` came with 24 totals, and a second later
+with 23, without site 22. The cause was derived from the event logs and the code; the cluster runs were not repeated.
+
+| Option | Verdict |
+|---|---|
+| Never reuse the earlier list | Withholds the rows of a fragment that has returned. |
+| Add the other sites as `backlog`, which has no weight | The cause would be false, and the next stage drops it from its own list. |
+| Reuse the list only if it covers the revision's absent input | Chosen (`RevisionLabelTest`). Otherwise the earlier version stays, and its list is true. |
+
+An absent fragment counts as covering every site, as it does in the checker. Wrong first guesses were lanes that start from empty
+state, rows lost in a restart, and the coalescing of segments.

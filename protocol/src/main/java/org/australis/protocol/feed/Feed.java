@@ -100,15 +100,16 @@ public final class Feed {
     }
 
     /**
-     * Returns a revision that was computed from at least the input of the stored version, followed by those of its parts
-     * that weigh more, with the stored label. A revision can list both a fragment and the sites that its absence had hidden.
+     * Returns a revision of the stored version, followed by those of its parts that weigh more, with the stored label. A
+     * revision can list both a fragment and the sites that its absence had hidden. It can also lack input that the stored
+     * version had, if an upstream version was replaced; the stored label is then false for its rows, and is not applied.
      */
     public List<Segment> labelAsImprovement(Segment revision) {
         int weight = MissingInputs.weighAbsentInput(revision.missing());
         List<Segment> parts = new ArrayList<>(List.of(revision));
         for (Segment old : overlay.findOverlapping(revision.from(), revision.to())) {
             int oldWeight = MissingInputs.weighAbsentInput(old.missing());
-            if (oldWeight > 0 && oldWeight < weight) {
+            if (oldWeight < weight && MissingInputs.coversAbsentInput(old.missing(), revision.missing())) {
                 parts.add(revision.slice(old.from(), old.to()).withMissing(old.missing()));
             }
         }

@@ -89,6 +89,20 @@ public final class MissingInputs {
         return false;
     }
 
+    /**
+     * Returns whether {@code label} names all input that is absent according to {@code entries}, returned or not. An absent
+     * fragment covers every site.
+     */
+    static boolean coversAbsentInput(List<MissingInput> label, List<MissingInput> entries) {
+        boolean coversAllSites = label.stream()
+                .anyMatch(entry -> entry.cause() == MissingInput.Cause.ABSENT
+                        && !entry.fragment().isEmpty());
+        List<MissingInput> requiredEntries = entries.stream()
+                .filter(entry -> !coversAllSites || !entry.fragment().isEmpty())
+                .toList();
+        return !lacksOtherInput(requiredEntries, mergeReturnedInput(label));
+    }
+
     private static boolean isCovered(MissingInput entry, List<MissingInput> others) {
         int coveredCount = 0;
         for (MissingInput other : others) {
