@@ -63,6 +63,10 @@ load average of 95: the parallel collector instead of the serial one, which stop
 full size for each partition. They were not measured separately. A hot key costs an aggregation nothing, because each scan reduces it
 to one row per pane. A join has no such step.
 
+Those speedups did not hold on an idle machine: three seeds gave 4.2 to 4.9, and 3.8 to 4.1 with the hot key. Load had slowed the single
+thread most, which inflated the ratio. From one thread to eight, CPU per tuple rises from 36-47 to 61-70 ns, and about seven cores are
+busy. So most of the loss is CPU time, not waiting. Shared hardware threads and cache misses are candidates; it was not profiled.
+
 ## CSV
 
 `RecordConverter` made a string of each line and field and an object of each value. Now the reader cuts blocks of whole lines, and

@@ -33,6 +33,21 @@ CPU seconds in Python, and 1.5 to 2.5 on the busiest node's event loop.
 
 With a state file, `subscribe_alerts` syncs once per alert: 1,575 to 2,190 alerts/s at raised priority.
 
+## Decoding events
+
+Per row of a 1,000-row event, `orjson` takes 1.4 µs, each of the two timestamps 1.0 or more, the other columns 0.5 and the `Row` 0.2. A column that
+equals the result time now shares its `pd.Timestamp`. Decoding fell from 6.7-6.9 to 5.3-5.4 µs per row, and with 20,000-row events from
+9.0-9.9 to 7.1-8.1. Disabling the cyclic collector saved about a quarter in the profile, but that setting belongs to the application.
+
+`subscribe_events` in thousands of rows/s, alternately on an idle machine:
+
+| Commit | First repetition | Second repetition |
+|---|---|---|
+| 9fa08bb, before | 121; 115; 130 | 128; 147; 131 |
+| d6c80f8, after | 147; 136; 149 | 146; 156; 155 |
+
+The medians gain about 20%. The earlier miss of 100,000 was due to the machine's load: the old code also meets the goal when idle.
+
 ## A wrong assumption
 
 `Table.to_pandas` looked like the way to accept astropy tables. The round-trip test showed that it turns a masked 2^53 + 1 into 2^53,
