@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Immutable rows, sorted by the hash bucket of their keys and then by their time column. The candidates for one probe are
@@ -43,6 +45,9 @@ final class Chunk {
 
     /** Built for the first probe that has many candidates. Forks share the chunk, possibly across threads. */
     private final Map<ValueColumn, ValueIndex> valueIndexes;
+
+    /** Built when the first row is due. Forks that race to build it get equal indexes. */
+    private volatile @Nullable DeadlineIndex deadlineIndex;
 
     /**
      * Indexes a non-empty batch.
@@ -106,6 +111,16 @@ final class Chunk {
         return valueIndexes.computeIfAbsent(column, _ -> new ValueIndex(this, column));
     }
 
+    /** {@code computeDeadline} must be the same function of the row index in every call. */
+    DeadlineIndex getDeadlineIndex(IntToLongFunction computeDeadline) {
+        DeadlineIndex index = deadlineIndex;
+        if (index == null) {
+            index = new DeadlineIndex(getRowCount(), computeDeadline);
+            deadlineIndex = index;
+        }
+        return index;
+    }
+
     int getRowCount() {
         return rows.rowCount();
     }
@@ -148,10 +163,11 @@ final class Chunk {
         return count == selected.length ? selected : Arrays.copyOf(selected, count);
     }
 
-    /** Includes the value indexes built so far, so a sum over chunks is outdated after a probe. */
+    /** Includes the indexes built so far, so a sum over chunks is outdated after a probe. */
     long estimateBytes() {
         return rows.estimateBytes()
                 + (long) ValueIndex.BYTES_PER_ROW * matchableCount * valueIndexes.size()
+                + (deadlineIndex == null ? 0 : (long) DeadlineIndex.BYTES_PER_ROW * getRowCount())
                 + (long) Integer.BYTES * (hashes.length + bucketOffsets.length)
                 + OBJECT_OVERHEAD_BYTES * (rows.columns().length + 3L);
     }

@@ -158,10 +158,7 @@ public final class IntervalJoinOperator implements Operator {
         if (computeDeadline(chunk.minTime) >= boundary) {
             return;
         }
-        int[] dueRows = chunk.selectRows(row -> {
-            long resultTime = computeUnmatchedTime(chunk, row);
-            return resultTime >= previousBoundary && resultTime < boundary;
-        });
+        int[] dueRows = chunk.getDeadlineIndex(row -> computeUnmatchedTime(chunk, row)).selectRows(previousBoundary, boundary);
         if (dueRows.length > 0) {
             long[] matchTimes = findMatchTimes(chunk, dueRows, 0);
             int[] unmatched = IntStream.of(dueRows)
