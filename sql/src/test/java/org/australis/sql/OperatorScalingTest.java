@@ -145,6 +145,15 @@ class OperatorScalingTest {
         assertThat(indexed.peakRetainedBytes()).isGreaterThan(unindexed.peakRetainedBytes());
     }
 
+    /** Both queries retain the same rows, so their states are equal only if both build the value index. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1800.0 / 3600", "SQRT(0.25)"})
+    void constantToleranceUsesValueIndex(String tolerance) {
+        String prefix = "SELECT * FROM t l JOIN t s ON ABS(s.ts - l.ts) <= $s AND ABS(l.x - s.x) < ";
+        assertThat(measureCost(prefix + tolerance, 10_000, false).peakRetainedBytes())
+                .isEqualTo(measureCost(prefix + "0.5", 10_000, false).peakRetainedBytes());
+    }
+
     /** The state is that after 95% of the rows. The figures are microseconds of CPU time. */
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiterString = "==>", quoteCharacter = '~', textBlock = """

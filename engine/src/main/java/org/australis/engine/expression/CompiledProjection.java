@@ -23,6 +23,14 @@ public final class CompiledProjection {
         boundTerm = isPassThrough ? null : new BoundTerm(term, storage, Kernel.Loop.PROJECTION);
     }
 
+    /** Returns the double that code generation folds {@code expression} to, or NaN if it folds to no double constant. */
+    public static double foldDoubleConstant(Expression expression) {
+        Term term = new ExpressionLowering(Integer.MAX_VALUE)
+                .lowerExpression(expression)
+                .term();
+        return term instanceof Term.Constant constant && constant.value() instanceof Double value ? value : Double.NaN;
+    }
+
     /** Returns the indexes of the columns that the expression reads. */
     public IntStream streamInputColumns() {
         return term.streamTerms().filter(Term.Input.class::isInstance).mapToInt(input -> ((Term.Input) input).index());

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.PhysicalType;
+import org.australis.engine.expression.CompiledProjection;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.jspecify.annotations.Nullable;
@@ -104,8 +105,13 @@ record ValueBand(ValueColumn.Pair columns, double lower, double upper) {
         return new Sum(expression, 0);
     }
 
-    /** Returns the value of a literal that has the unit of {@code type}, or NaN. */
+    /** Returns the value of a literal or a constant DOUBLE expression that has the unit of {@code type}, or NaN. */
     private static double readConstant(Expression expression, DataType type) {
+        if (expression instanceof Expression.Call
+                && type.physicalType() == PhysicalType.DOUBLE
+                && ValueColumn.haveSameUnit(expression.type(), type)) {
+            return CompiledProjection.foldDoubleConstant(expression);
+        }
         return expression instanceof Expression.Literal literal
                         && literal.value() != null
                         && literal.type().physicalType() != PhysicalType.BYTES
