@@ -44,7 +44,7 @@ State grew by at most 16 times, except for ARG_MAX with many keys: 20.05 times, 
 
 ## Tried: an index of deadlines
 
-A left, full or anti-join scans its whole oldest chunk, up to 32,000 rows here, at each boundary for the 500 rows that are due.
+A left, full or anti-join scanned its whole oldest chunk, up to 32,000 rows here, at each boundary for the 500 rows that were due.
 `DeadlineIndex` sorts that chunk once, for 12 bytes per row. ANTI JOIN at 500,000 rows, million rows per CPU second, alternately:
 
 | Version | One key | 100 rows per key | State, KiB |
@@ -53,12 +53,12 @@ A left, full or anti-join scans its whole oldest chunk, up to 32,000 rows here, 
 | Index | 1.5, 2.9, 1.9 | 1.1, 1.1, 1.7 | 5,026 |
 
 With one key the ratio fell from 17-18 to 12-14. With many keys it is 19-25, within the noise of the scan. The first table is from
-before this change. It is not merged yet.
+before this change. It was kept.
 
 ## Tried: constant expressions as tolerances
 
-A measurement with the tolerance `0.05 / 10` unexpectedly took 17 s for 100,000 rows. `ValueBand` recognizes only literals, so a radius
-such as `10.0 / 3600` is quadratic. A change that is not merged yet folds DOUBLE expressions with the lowering of the code generator, and so gets the value
+A measurement with the tolerance `0.05 / 10` unexpectedly took 17 s for 100,000 rows. `ValueBand` recognized only literals, so a radius
+such as `10.0 / 3600` was quadratic. It now folds DOUBLE expressions with the lowering of the code generator, and so gets the value
 that the condition uses. With `< 1.0 / 10`, one key and 50,000 rows, alternately: 643, 631 and 587 ms before; 85, 84 and 83 ms after.
 For integer and decimal columns the tolerance must still be a literal.
 
