@@ -22,6 +22,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [file-input](file-input.md) | File input |
 | [freshness-check](freshness-check.md) | Checking freshness |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
+| [highest-rate](highest-rate.md) | The highest rate of one machine |
 | [independent-check](independent-check.md) | Independent check of the promises |
 | [ingest-commit-rule](ingest-commit-rule.md) | When input may become stable |
 | [ingest-epoch-rollback](ingest-epoch-rollback.md) | A rolled-back disk must not revive an ingest epoch |
@@ -37,6 +38,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [node-heap](node-heap.md) | A node's heap of 256 MiB |
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |
 | [one-redo-per-fragment](one-redo-per-fragment.md) | One replica redoes, and its peers copy |
+| [operator-scaling](operator-scaling.md) | Cost of the operators at ten times the rows |
 | [operator-tuning](operator-tuning.md) | Tuning the operators |
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
 | [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
