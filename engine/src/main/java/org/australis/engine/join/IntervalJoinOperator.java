@@ -158,7 +158,8 @@ public final class IntervalJoinOperator implements Operator {
         if (computeDeadline(chunk.minTime) >= boundary) {
             return;
         }
-        int[] dueRows = chunk.getDeadlineIndex(row -> computeUnmatchedTime(chunk, row)).selectRows(previousBoundary, boundary);
+        int[] dueRows =
+                chunk.getDeadlineIndex(row -> computeUnmatchedTime(chunk, row)).selectRows(previousBoundary, boundary);
         if (dueRows.length > 0) {
             long[] matchTimes = findMatchTimes(chunk, dueRows, 0);
             int[] unmatched = IntStream.of(dueRows)
