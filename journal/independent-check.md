@@ -125,6 +125,14 @@ wrong, lost or repeated stable row. They print the first violation of each check
 | `FRESHNESS` | Two restarts of all nodes | Rows sent in the first second came after 3.11 and 3.18 s. The machine's CPU was 90 to 94% busy with 36 cold JVMs. |
 | `MISSING_INPUT` | The same two, and a query created before a pause | A tentative span lacked rows of a site that it did not name as absent. |
 
+Two complete runs of 4 minutes followed, also beside the test suite. Commit 7d56f00, between them, fixes the
+[reuse of missing lists](tentative-versions.md). Every late row followed a restart of all nodes, and no other check failed.
+
+| Commit | Seed | Input rows | Faults | `MISSING_INPUT` | `FRESHNESS` | Worst latency |
+|---|---|---|---|---|---|---|
+| 7404804 | 6421 | 101,936,063 | 18 | 127 | 300 | 5.4 s |
+| ac68af9 | 8191 | 104,619,603 | 16 | 0 | 154 | 4.3 s |
+
 ## Bad input
 
 About 30 bad statements, 25 bad HTTP bodies and paths, 9 bad files and 17 bad handshakes and frames went to a cluster of two nodes. No node
