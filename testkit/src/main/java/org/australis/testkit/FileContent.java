@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,9 +20,33 @@ final class FileContent {
     private int truncationCount;
     private final List<PendingSync> pendingSyncs = new ArrayList<>();
 
-    private static final class PendingSync {
-        int size;
-        int truncationCount;
+    /** The ascending ranges that a failed sync has marked clean. They exist only in the page cache. */
+    private final List<Range> unwrittenRanges = new ArrayList<>();
+
+    private record Range(int start, int end) {}
+
+    /** A sync in progress, of the content at the time of its request. */
+    final class PendingSync {
+        private int syncedSize = size;
+        private final int syncedTruncationCount = truncationCount;
+
+        boolean hasDirtyBytes() {
+            return syncedSize > getCleanSize();
+        }
+
+        void complete() {
+            pendingSyncs.remove(this);
+            durableSize = Math.max(durableSize, syncedSize);
+            if (syncedTruncationCount == truncationCount || syncedSize > 0) {
+                contentBeforeTruncation = null;
+            }
+        }
+
+        /** Marks the dirty bytes clean without writing them, as Linux does. */
+        void fail() {
+            pendingSyncs.remove(this);
+            unwrittenRanges.add(new Range(getCleanSize(), syncedSize));
+        }
     }
 
     int size() {
@@ -50,30 +75,26 @@ final class FileContent {
         }
         if (newSize < durableSize && contentBeforeTruncation == null) {
             contentBeforeTruncation = Arrays.copyOf(bytes, durableSize);
+            clearUnwrittenRanges(contentBeforeTruncation);
         }
         size = (int) newSize;
         durableSize = Math.min(durableSize, size);
         truncationCount++;
-        pendingSyncs.forEach(sync -> sync.size = Math.min(sync.size, size));
+        pendingSyncs.forEach(sync -> sync.syncedSize = Math.min(sync.syncedSize, size));
+        unwrittenRanges.removeIf(range -> range.start() >= size);
+        unwrittenRanges.replaceAll(range -> new Range(range.start(), Math.min(range.end(), size)));
     }
 
-    /** Returns the action that makes the current content durable. */
-    Runnable beginSync() {
+    PendingSync beginSync() {
         PendingSync sync = new PendingSync();
-        sync.size = size;
-        sync.truncationCount = truncationCount;
         pendingSyncs.add(sync);
-        return () -> {
-            pendingSyncs.remove(sync);
-            durableSize = Math.max(durableSize, sync.size);
-            if (sync.truncationCount == truncationCount || sync.size > 0) {
-                contentBeforeTruncation = null;
-            }
-        };
+        return sync;
     }
 
-    /** Keeps none, all or a prefix of the unsynced bytes. The end of a prefix may be zeros. */
+    /** Keeps none, all or a prefix of the unsynced bytes. The end of a prefix may be zeros, as the unwritten ranges are. */
     void losePower(RandomGenerator random) {
+        clearUnwrittenRanges(bytes);
+        unwrittenRanges.clear();
         if (contentBeforeTruncation != null && random.nextBoolean()) {
             bytes = contentBeforeTruncation;
             size = bytes.length;
@@ -92,9 +113,12 @@ final class FileContent {
 
     void flipBit(RandomGenerator random) {
         if (size > 0) {
-            int index = random.nextInt(size);
-            bytes[index] = (byte) (bytes[index] ^ (1 << random.nextInt(Byte.SIZE)));
+            flipBit(random.nextInt(size), random);
         }
+    }
+
+    void flipBit(int index, RandomGenerator random) {
+        bytes[Objects.checkIndex(index, size)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
     }
 
     FileContent copy() {
@@ -102,5 +126,19 @@ final class FileContent {
         copy.append(bytes, 0, size);
         copy.durableSize = size;
         return copy;
+    }
+
+    /** Returns the end of the bytes that no later sync writes. */
+    private int getCleanSize() {
+        return unwrittenRanges.isEmpty()
+                ? durableSize
+                : Math.max(durableSize, unwrittenRanges.getLast().end());
+    }
+
+    private void clearUnwrittenRanges(byte[] content) {
+        for (Range range : unwrittenRanges) {
+            Arrays.fill(
+                    content, Math.min(range.start(), content.length), Math.min(range.end(), content.length), (byte) 0);
+        }
     }
 }

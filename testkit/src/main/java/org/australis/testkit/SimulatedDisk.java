@@ -11,8 +11,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** A disk behind a page cache. It outlives the runs of its process. */
 public final class SimulatedDisk {
@@ -27,11 +29,15 @@ public final class SimulatedDisk {
     private final NavigableMap<String, FileContent> files = new TreeMap<>();
     private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
     private final List<Rename> pendingRenames = new ArrayList<>();
+    private final List<Runnable> hungOperations = new ArrayList<>();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
     private long lastCompletionTime;
     private int powerLossCount;
     private boolean corrupted;
+    private boolean hung;
+    private @Nullable Predicate<String> failingPaths;
+    private int failedSyncCount;
 
     SimulatedDisk(EventQueue events, SplittableRandom random) {
         this.events = events;
@@ -46,6 +52,45 @@ public final class SimulatedDisk {
     /** Makes each sync and rename take between a quarter of {@code maxNanos} (initially 2 ms) and all of it. */
     public void setSyncLatency(long maxNanos) {
         maxSyncNanos = maxNanos;
+    }
+
+    /**
+     * Completes no sync or rename until {@link #releaseSyncs}, also across restarts and power losses. Reads and writes
+     * still go to the page cache, and the process keeps running.
+     */
+    public void hangSyncs() {
+        hung = true;
+    }
+
+    /** Completes the hung syncs and renames in request order. */
+    public void releaseSyncs() {
+        hung = false;
+        List<Runnable> operations = List.copyOf(hungOperations);
+        hungOperations.clear();
+        operations.forEach(Runnable::run);
+    }
+
+    public boolean isHung() {
+        return hung;
+    }
+
+    /**
+     * Fails the next sync that has bytes to write to a file whose path matches {@code pathFilter}. The process crashes, as
+     * a real one exits, and is not restarted. As on Linux, the bytes stay readable from the page cache, a later sync
+     * succeeds without writing them, and a power loss drops them or replaces them with zeros, unless they were truncated
+     * and appended again.
+     */
+    public void failNextSync(Predicate<String> pathFilter) {
+        failingPaths = pathFilter;
+    }
+
+    /** Cancels a {@link #failNextSync} that no sync has matched yet. */
+    public void cancelSyncFailure() {
+        failingPaths = null;
+    }
+
+    public int getFailedSyncCount() {
+        return failedSyncCount;
     }
 
     /** Returns whether the capacity is below the default. */
@@ -72,6 +117,16 @@ public final class SimulatedDisk {
         corrupted = true;
     }
 
+    /** Flips one random bit of the byte at {@code position}. */
+    public void corruptFile(String path, long position) {
+        Objects.requireNonNull(files.get(path)).flipBit(Math.toIntExact(position), random);
+        corrupted = true;
+    }
+
+    public long getFileSize(String path) {
+        return Objects.requireNonNull(files.get(path)).size();
+    }
+
     /** Returns whether {@link #corruptFile} has been called on this disk or its original. */
     public boolean isCorrupted() {
         return corrupted;
@@ -86,8 +141,9 @@ public final class SimulatedDisk {
         return copy;
     }
 
-    Storage mount(SimulatedScheduler scheduler) {
-        return new MountedStorage(scheduler);
+    /** {@code crashAction} ends the process after a failed sync. */
+    Storage mount(SimulatedScheduler scheduler, Runnable crashAction) {
+        return new MountedStorage(scheduler, crashAction);
     }
 
     void losePower() {
@@ -128,9 +184,11 @@ public final class SimulatedDisk {
 
     private final class MountedStorage implements Storage {
         private final SimulatedScheduler scheduler;
+        private final Runnable crashAction;
 
-        MountedStorage(SimulatedScheduler scheduler) {
+        MountedStorage(SimulatedScheduler scheduler, Runnable crashAction) {
             this.scheduler = scheduler;
+            this.crashAction = crashAction;
         }
 
         @Override
@@ -190,10 +248,17 @@ public final class SimulatedDisk {
             long latency = random.nextLong(maxSyncNanos / 4, maxSyncNanos + 1);
             lastCompletionTime = Math.max(lastCompletionTime, events.getTime() + latency);
             int expectedPowerLossCount = powerLossCount;
-            events.add(lastCompletionTime - events.getTime(), () -> {
+            Runnable completion = () -> {
                 if (powerLossCount == expectedPowerLossCount) {
                     effect.run();
                     scheduler.execute(callback);
+                }
+            };
+            events.add(lastCompletionTime - events.getTime(), () -> {
+                if (hung) {
+                    hungOperations.add(completion);
+                } else {
+                    completion.run();
                 }
             });
         }
@@ -237,10 +302,20 @@ public final class SimulatedDisk {
 
         @Override
         public void sync(Runnable callback) {
-            Runnable syncContent = requireOpen().beginSync();
+            FileContent.PendingSync sync = requireOpen().beginSync();
             boolean linked = content.equals(files.get(path));
             storage.submit(callback, () -> {
-                syncContent.run();
+                if (failingPaths != null
+                        && failingPaths.test(path)
+                        && sync.hasDirtyBytes()
+                        && !storage.scheduler.isStopped()) {
+                    failingPaths = null;
+                    failedSyncCount++;
+                    sync.fail();
+                    storage.crashAction.run();
+                    return;
+                }
+                sync.complete();
                 if (linked) {
                     durableFiles.put(path, content);
                 }

@@ -79,7 +79,7 @@ public final class SimulatedProcess {
         SimulatedTransport transport = new SimulatedTransport(this, scheduler, network, events);
         Clock clock = new ProcessClock(random.nextLong(1_000_000 * Timestamps.SECOND));
         Environment environment = new Environment(
-                clock, scheduler, transport, disk.mount(scheduler), new MachineMemory(), random.split());
+                clock, scheduler, transport, disk.mount(scheduler, this::crash), new MachineMemory(), random.split());
         run = new Run(environment, scheduler, transport);
         network.retransmitStalledFrames();
         main.accept(environment);
