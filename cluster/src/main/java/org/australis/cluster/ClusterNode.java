@@ -25,9 +25,6 @@ import org.australis.protocol.admin.ClusterStatus;
 
 /** Assembles the services of one node on its endpoint. Use it on the event loop. */
 public final class ClusterNode {
-    /** The spool quota of a replica, in chunks of an ingest log: 96 MiB by default. See journal/spool-quota.md. */
-    private static final int SPOOL_QUOTA_CHUNK_COUNT = 3;
-
     private final Endpoint endpoint;
     private final LongSupplier heapUsedBytes;
     private final ReplicatedCatalog catalog;
@@ -40,18 +37,14 @@ public final class ClusterNode {
         this(endpoint, () -> 0);
     }
 
+    /** Reads the node's copy of the catalog from its storage. */
     public ClusterNode(Endpoint endpoint, LongSupplier heapUsedBytes) {
-        this(endpoint, heapUsedBytes, IngestService.DEFAULT_MAX_CHUNK_BYTES);
-    }
-
-    /** Reads the node's copy of the catalog from its storage. Ingest logs are trimmed in files of {@code maxChunkBytes}. */
-    public ClusterNode(Endpoint endpoint, LongSupplier heapUsedBytes, long maxChunkBytes) {
         this.endpoint = endpoint;
         this.heapUsedBytes = heapUsedBytes;
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
-        this.ingest = new IngestService(endpoint, catalog, topology, maxChunkBytes);
-        this.fragments = new FragmentHost(endpoint, catalog, ingest, SPOOL_QUOTA_CHUNK_COUNT * maxChunkBytes);
+        this.ingest = new IngestService(endpoint, catalog, topology);
+        this.fragments = new FragmentHost(endpoint, catalog, ingest);
     }
 
     /** Recovers the rest of the node's state and starts serving. Call it once. */

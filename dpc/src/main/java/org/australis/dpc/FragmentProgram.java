@@ -10,8 +10,10 @@ import org.australis.protocol.feed.MissingInput;
  * @param start the start of the query's input; earlier input is never read
  * @param lookback how far back input can affect output, or {@code Timestamps.END}
  * @param identity names this fragment in output that is tentative only because its stable lane is behind
+ * @param stepRowCount about the most input rows of one step
  */
-public record FragmentProgram(PipelineFactory factory, long start, long lookback, MissingInput identity) {
+public record FragmentProgram(
+        PipelineFactory factory, long start, long lookback, MissingInput identity, int stepRowCount) {
     /** Returns a time up to {@code duration} before {@code outputFrom} whose output the retained input suffices for. */
     public long extendBackward(long outputFrom, long duration, FragmentInput input) {
         long earliest = input.getRetainedFrom() == Timestamps.BEGINNING

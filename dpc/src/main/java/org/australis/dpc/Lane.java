@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One instance of a fragment's operators with a cursor. Output before {@code outputFrom} only warms up its state. */
 public final class Lane {
-    private static final int STEP_ROW_COUNT = 16_384;
-
     private record PortBatch(int port, Batch rows) {}
 
     private final FragmentProgram program;
@@ -111,7 +109,7 @@ public final class Lane {
         long from = cursor;
         long stepLimit = from < outputFrom ? outputFrom : limit;
         long rowLimit = input.findStepEnd(
-                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, STEP_ROW_COUNT);
+                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, program.stepRowCount());
         long to = rowLimit > stableFrontier
                 ? input.findAbsenceChange(from, absences.findExpiry(from, rowLimit))
                 : rowLimit;

@@ -117,7 +117,8 @@ class FragmentTest {
                 PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20)),
                 0,
                 SECOND,
-                MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0));
+                MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0),
+                environment.capacities().stepRowCount());
         fragment = new Fragment(
                 environment,
                 program,

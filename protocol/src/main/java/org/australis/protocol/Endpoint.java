@@ -1,6 +1,7 @@
 package org.australis.protocol;
 
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
@@ -23,6 +24,10 @@ public record Endpoint(
 
     public Storage storage() {
         return environment.storage();
+    }
+
+    public Capacities capacities() {
+        return environment.capacities();
     }
 
     public long monotonicNanos() {

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.BootMemory;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.runtime.security.TlsContext;
@@ -43,7 +44,8 @@ public final class ProcessEnvironment implements AutoCloseable {
                 new TcpTransport(loop, config, identity),
                 storage,
                 bootMemory,
-                new SplittableRandom(new SecureRandom().nextLong()));
+                new SplittableRandom(new SecureRandom().nextLong()),
+                Capacities.DEFAULT);
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);
             storage.close();

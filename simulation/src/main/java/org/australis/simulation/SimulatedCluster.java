@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import org.australis.client.admin.AdminClient;
 import org.australis.cluster.ClusterNode;
 import org.australis.cluster.catalog.CatalogSnapshot;
-import org.australis.cluster.ingest.IngestService;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
@@ -30,7 +29,6 @@ public final class SimulatedCluster {
     private static final long CALL_TIMEOUT_NANOS = 60 * Timestamps.SECOND;
 
     private final SimulatedWorld world;
-    private final long maxChunkBytes;
     private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
     private final AdminClient admin;
     private ClusterConfig config;
@@ -38,14 +36,8 @@ public final class SimulatedCluster {
 
     /** Starts the nodes and runs the world until all of them are ready. The admin client is in the first region. */
     public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
-        this(world, config, IngestService.DEFAULT_MAX_CHUNK_BYTES);
-    }
-
-    /** {@code maxChunkBytes} is the unit in which ingest logs are trimmed. */
-    public SimulatedCluster(SimulatedWorld world, ClusterConfig config, long maxChunkBytes) {
         this.world = world;
         this.config = config;
-        this.maxChunkBytes = maxChunkBytes;
         config.nodes().forEach(node -> startNode(node.name()));
         admin = new AdminClient(createClient("admin", config.listRegions().getFirst()));
         long deadline = world.getTime() + CALL_TIMEOUT_NANOS;
@@ -70,11 +62,8 @@ public final class SimulatedCluster {
     public void startNode(String name) {
         String region = config.getNode(name).region();
         world.addProcess(name, region).start(environment -> {
-            ClusterNode clusterNode = new ClusterNode(
-                    Endpoints.create(
-                            name, region, config, environment, TOKEN, true, failure -> reportFailure(name, failure)),
-                    () -> 0,
-                    maxChunkBytes);
+            ClusterNode clusterNode = new ClusterNode(Endpoints.create(
+                    name, region, config, environment, TOKEN, true, failure -> reportFailure(name, failure)));
             nodes.put(name, clusterNode);
             clusterNode.start();
         });

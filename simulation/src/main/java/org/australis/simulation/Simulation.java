@@ -13,7 +13,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.australis.cluster.ingest.IngestService;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -106,10 +105,10 @@ public final class Simulation {
         this.world = world;
         this.topology = topology;
         administrator = new Administrator(this, world);
-        cluster = new SimulatedCluster(
-                world,
-                topology.createConfig(),
-                retentionNanos == Timestamps.END ? IngestService.DEFAULT_MAX_CHUNK_BYTES : SMALL_CHUNK_BYTES);
+        if (retentionNanos != Timestamps.END && world.getCapacities().chunkBytes() > SMALL_CHUNK_BYTES) {
+            world.setCapacities(world.getCapacities().withDiskSizes(SMALL_CHUNK_BYTES, 3 * SMALL_CHUNK_BYTES));
+        }
+        cluster = new SimulatedCluster(world, topology.createConfig());
         sampler = new ClusterSampler(world, cluster.getConfig());
         cluster.executeSql(InputData.formatSchema(retentionNanos));
         cluster.await(cluster.getAdmin().loadReferenceTable(InputData.LABELS, InputData.createLabels()));

@@ -4,6 +4,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.australis.core.io.BootMemory;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
@@ -16,6 +17,7 @@ public final class SimulatedProcess {
     private final EventQueue events;
     private final SimulatedNetwork network;
     private final SplittableRandom random;
+    private final Capacities capacities;
     private SimulatedDisk disk;
     private Consumer<Environment> main = environment -> {};
     private @Nullable Run run;
@@ -25,12 +27,19 @@ public final class SimulatedProcess {
 
     private record Run(Environment environment, SimulatedScheduler scheduler, SimulatedTransport transport) {}
 
-    SimulatedProcess(String name, String region, EventQueue events, SimulatedNetwork network, SplittableRandom random) {
+    SimulatedProcess(
+            String name,
+            String region,
+            EventQueue events,
+            SimulatedNetwork network,
+            SplittableRandom random,
+            Capacities capacities) {
         this.name = name;
         this.region = region;
         this.events = events;
         this.network = network;
         this.random = random;
+        this.capacities = capacities;
         disk = new SimulatedDisk(events, random.split());
     }
 
@@ -79,7 +88,13 @@ public final class SimulatedProcess {
         SimulatedTransport transport = new SimulatedTransport(this, scheduler, network, events);
         Clock clock = new ProcessClock(random.nextLong(1_000_000 * Timestamps.SECOND));
         Environment environment = new Environment(
-                clock, scheduler, transport, disk.mount(scheduler, this::crash), new MachineMemory(), random.split());
+                clock,
+                scheduler,
+                transport,
+                disk.mount(scheduler, this::crash),
+                new MachineMemory(),
+                random.split(),
+                capacities);
         run = new Run(environment, scheduler, transport);
         network.retransmitStalledFrames();
         main.accept(environment);

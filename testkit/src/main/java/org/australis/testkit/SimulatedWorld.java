@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class SimulatedWorld {
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
     private final SimulatedNetwork network;
     private @Nullable Throwable reportedFailure;
+    private Capacities capacities = Capacities.DEFAULT;
     private long eventCount;
     private long eventCountAtInstant;
 
@@ -67,6 +69,15 @@ public final class SimulatedWorld {
         return network;
     }
 
+    public Capacities getCapacities() {
+        return capacities;
+    }
+
+    /** Sets the capacities of the processes that are added from now on. */
+    public void setCapacities(Capacities capacities) {
+        this.capacities = capacities;
+    }
+
     /** Returns a new random source that is derived from the seed. */
     public SplittableRandom createRandom() {
         return random.split();
@@ -74,7 +85,7 @@ public final class SimulatedWorld {
 
     /** Adds a machine with an empty disk. Its process does not run until it is started. */
     public SimulatedProcess addProcess(String name, String region) {
-        SimulatedProcess process = new SimulatedProcess(name, region, events, network, random.split());
+        SimulatedProcess process = new SimulatedProcess(name, region, events, network, random.split(), capacities);
         if (processes.putIfAbsent(name, process) != null) {
             throw new IllegalArgumentException("process '" + name + "' already exists");
         }

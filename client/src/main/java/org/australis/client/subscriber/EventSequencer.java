@@ -21,11 +21,12 @@ import org.australis.protocol.feed.Segment;
  * replica that is catching up causes no tentative event.
  */
 final class EventSequencer {
-    private static final int STEP_ROW_COUNT = 4096;
+    private static final int STEPS_PER_LANE_STEP = 4;
     private static final long CORRECTING_NANOS = Timestamps.SECOND;
 
     private final Clock clock;
     private final Feed feed;
+    private final int stepRowCount;
     private final long holdNanos;
     private final Consumer<QueryEvent> listener;
     private final OriginTimeline timeline;
@@ -45,6 +46,7 @@ final class EventSequencer {
     EventSequencer(Clock clock, Feed feed, long holdNanos, MissingInput backlog, Consumer<QueryEvent> listener) {
         this.clock = clock;
         this.feed = feed;
+        stepRowCount = Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP);
         this.holdNanos = holdNanos;
         this.backlog = backlog;
         this.listener = listener;
@@ -121,7 +123,7 @@ final class EventSequencer {
     }
 
     private void deliverStable() {
-        long end = feed.findStepEnd(stableFrontier, feed.getStableFrontier(), STEP_ROW_COUNT);
+        long end = feed.findStepEnd(stableFrontier, feed.getStableFrontier(), stepRowCount);
         Batch rows = RowOrder.sort(Batch.concatenate(
                 feed.read(stableFrontier, end).stream().map(Segment::decodeRows).toList()));
         long from = stableFrontier;
@@ -136,7 +138,7 @@ final class EventSequencer {
     }
 
     private void deliverTentative(Span pending, Runnable statusListener) {
-        long end = feed.findStepEnd(pending.from(), pending.to(), STEP_ROW_COUNT);
+        long end = feed.findStepEnd(pending.from(), pending.to(), stepRowCount);
         pendingSpans.remove(pending.from(), end);
         for (Segment segment : feed.read(pending.from(), end)) {
             List<MissingInput> segmentMissing = segment.isStable()

@@ -161,7 +161,7 @@ public final class QuerySubscription {
     private void openFeed(AdminMethods.QueryDescription description, long start) {
         disconnect();
         deleteFeed();
-        feed = new Feed(endpoint.storage(), spoolDirectory, start);
+        feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
         EventSequencer previous = sequencer;
         sequencer = new EventSequencer(
                 endpoint.environment().clock(),

@@ -15,6 +15,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentProgram;
 import org.australis.engine.PipelineCompiler;
@@ -30,11 +31,13 @@ final class DeployedQuery {
     private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
 
     private final Catalog catalog;
+    private final Capacities capacities;
     private final Map<QueryPlan.StageInput, PipelineFactory> factories = new HashMap<>();
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private QueryEntry entry;
 
-    DeployedQuery(Catalog catalog, QueryEntry entry) {
+    DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities) {
+        this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
     }
@@ -145,7 +148,8 @@ final class DeployedQuery {
                 factories.computeIfAbsent(step, this::createFactory),
                 entry.computeInputStart(step),
                 getStep(step).lookback(),
-                identity);
+                identity,
+                capacities.stepRowCount());
     }
 
     /** Returns a program that shares no mutable state with any other, for use on another thread. */
@@ -154,13 +158,15 @@ final class DeployedQuery {
                 createFactory(step),
                 entry.computeInputStart(step),
                 getStep(step).lookback(),
-                identity);
+                identity,
+                capacities.stepRowCount());
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
         return PipelineCompiler.compile(
                 getStep(step).root(),
-                new PipelineOptions(entry.start(), loadReferenceTables(), MemoryGuard.FRAGMENT_QUOTA_BYTES));
+                new PipelineOptions(
+                        entry.start(), loadReferenceTables(), MemoryGuard.getFragmentQuotaBytes(capacities)));
     }
 
     private Map<String, Batch> loadReferenceTables() {

@@ -38,7 +38,6 @@ public final class FragmentHost {
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final ScanHost scans;
-    private final long spoolQuotaBytes;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final IngestFloors ingestFloors;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
@@ -49,9 +48,7 @@ public final class FragmentHost {
     private boolean isPolling;
     private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
-    /** A blocked replica spools {@code spoolQuotaBytes} of its input, and fetches the rest again after healing. */
-    public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions, long spoolQuotaBytes) {
-        this.spoolQuotaBytes = spoolQuotaBytes;
+    public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         redoExchange = new RedoExchange(endpoint, replicas);
@@ -138,7 +135,7 @@ public final class FragmentHost {
         assignedFragments.clear();
         for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
             queryIds.add(entry.id());
-            queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry))
+            queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities()))
                     .update(entry);
             collectAssignments(entry);
         }
@@ -203,7 +200,7 @@ public final class FragmentHost {
             try {
                 StageReplica replica = new StageReplica(
                         endpoint,
-                        spoolQuotaBytes,
+                        endpoint.capacities().spoolQuotaBytes(),
                         consumerCheckpoints,
                         Objects.requireNonNull(queries.get(id.queryId())),
                         id);
@@ -226,7 +223,8 @@ public final class FragmentHost {
             scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, redoExchange::sendReports);
             scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
             scheduler.scheduleRepeatedly(
-                    MemoryGuard.PERIOD_NANOS, () -> MemoryGuard.enforceNodeQuota(replicas.values()));
+                    MemoryGuard.PERIOD_NANOS,
+                    () -> MemoryGuard.enforceNodeQuota(replicas.values(), endpoint.capacities()));
         }
     }
 

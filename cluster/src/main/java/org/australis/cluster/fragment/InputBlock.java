@@ -11,17 +11,14 @@ import org.australis.protocol.feed.MissingInput;
 
 /** The rows of a span that is stable for a set of streams. The recomputations that pass the span together share it. */
 final class InputBlock implements FragmentInput {
-    /** Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted. */
-    private static final int ROW_COUNT = 40_960;
-
     private final ScanInput.Key key;
     private final Span span;
     private final CompletableFuture<Batch> rows;
 
     /** Reads a block that begins at {@code from} and ends by {@code limit}, and decodes it outside the loop. */
-    InputBlock(Scheduler scheduler, ScanInput input, long from, long limit) {
+    InputBlock(Scheduler scheduler, ScanInput input, long from, long limit, int rowCount) {
         key = input.getKey();
-        span = new Span(from, input.findStepEnd(from, limit, ROW_COUNT));
+        span = new Span(from, input.findStepEnd(from, limit, rowCount));
         rows = scheduler.offloadInBackground(input.readBacklog(from, span.to()));
     }
 

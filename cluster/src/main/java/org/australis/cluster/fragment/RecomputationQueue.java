@@ -19,6 +19,7 @@ final class RecomputationQueue {
     private record Entry(ScanRecomputation recomputation, long position, long sequence) {}
 
     private final Scheduler scheduler;
+    private final int blockRowCount;
     private final PriorityQueue<Entry> entries =
             new PriorityQueue<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
     /** The number of running steps of each block, oldest block first. */
@@ -28,7 +29,9 @@ final class RecomputationQueue {
     private int unsharedStepCount;
     private boolean dispatchScheduled;
 
-    RecomputationQueue(Scheduler scheduler) {
+    RecomputationQueue(Scheduler scheduler, int stepRowCount) {
+        // Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted.
+        blockRowCount = stepRowCount * 5 / 2;
         this.scheduler = scheduler;
     }
 
@@ -107,7 +110,7 @@ final class RecomputationQueue {
         if (!stepCounts.keySet().stream().allMatch(block -> block.contains(input, position - 1))) {
             return null;
         }
-        InputBlock block = new InputBlock(scheduler, input, position, stableEnd);
+        InputBlock block = new InputBlock(scheduler, input, position, stableEnd, blockRowCount);
         stepCounts.put(block, 0);
         Futures.addCallbacks(block.getRows(), _ -> scheduleDispatch(), _ -> scheduleDispatch());
         return block;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.SnapshotFile;
@@ -25,29 +26,29 @@ final class ReplicaStore {
     private final SnapshotFile checkpointFile;
     private boolean closed;
 
-    private ReplicaStore(Storage storage, FragmentId id, List<Long> outputStarts) {
+    private ReplicaStore(Storage storage, FragmentId id, List<Long> outputStarts, Capacities capacities) {
         String directory = id.toDirectory();
         checkpointFile = openCheckpointFile(storage, directory);
         for (long start : outputStarts) {
-            outputs.add(new Feed(storage, directory + "/output-" + outputs.size(), start));
+            outputs.add(new Feed(storage, directory + "/output-" + outputs.size(), start, capacities));
         }
     }
 
     /** Deletes what the fragment's directory holds. */
-    static ReplicaStore createEmpty(Storage storage, FragmentId id, List<Long> outputStarts) {
+    static ReplicaStore createEmpty(Storage storage, FragmentId id, List<Long> outputStarts, Capacities capacities) {
         storage.delete(id.toDirectory());
-        return new ReplicaStore(storage, id, outputStarts);
+        return new ReplicaStore(storage, id, outputStarts, capacities);
     }
 
     /** Opens the store. Returns null if it has no checkpoint or is damaged. */
-    static @Nullable Recovered recover(Storage storage, FragmentId id) {
+    static @Nullable Recovered recover(Storage storage, FragmentId id, Capacities capacities) {
         try {
             byte[] bytes = openCheckpointFile(storage, id.toDirectory()).read();
             if (bytes == null) {
                 return null;
             }
             Checkpoint checkpoint = Checkpoint.decode(bytes);
-            ReplicaStore store = new ReplicaStore(storage, id, checkpoint.retainedFrom());
+            ReplicaStore store = new ReplicaStore(storage, id, checkpoint.retainedFrom(), capacities);
             if (store.outputs.stream().allMatch(output -> output.getStableFrontier() >= checkpoint.cursor())) {
                 return new Recovered(store, checkpoint);
             }

@@ -49,7 +49,8 @@ final class ScanHost {
     ScanHost(Endpoint endpoint, LocalPartitions partitions) {
         this.endpoint = endpoint;
         this.partitions = partitions;
-        recomputations = new RecomputationQueue(endpoint.scheduler());
+        recomputations = new RecomputationQueue(
+                endpoint.scheduler(), endpoint.capacities().stepRowCount());
     }
 
     /** Returns the running scan, or null if this node cannot serve it yet. */

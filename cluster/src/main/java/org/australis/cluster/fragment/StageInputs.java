@@ -353,7 +353,11 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         QueryPlan.StageInput producer = query.getProducer(feedId);
         long producerStart = query.getEntry().computeInputStart(producer);
         boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
-        Feed feed = new Feed(endpoint.storage(), directory + "/" + channels.size(), Math.max(start, producerStart));
+        Feed feed = new Feed(
+                endpoint.storage(),
+                directory + "/" + channels.size(),
+                Math.max(start, producerStart),
+                endpoint.capacities());
         channels.add(new InputChannel(
                 port,
                 producerStart,

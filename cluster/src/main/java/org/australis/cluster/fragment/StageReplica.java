@@ -71,10 +71,13 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         this.id = id;
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
-        ReplicaStore.Recovered recovered = ReplicaStore.recover(endpoint.storage(), id);
+        ReplicaStore.Recovered recovered = ReplicaStore.recover(endpoint.storage(), id, endpoint.capacities());
         if (recovered == null) {
             store = ReplicaStore.createEmpty(
-                    endpoint.storage(), id, Collections.nCopies(query.countOutputs(step), program.start()));
+                    endpoint.storage(),
+                    id,
+                    Collections.nCopies(query.countOutputs(step), program.start()),
+                    endpoint.capacities());
             stableLane = Lane.createEmpty(program, program.start());
         } else {
             store = recovered.store();

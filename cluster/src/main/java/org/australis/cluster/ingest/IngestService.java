@@ -37,7 +37,6 @@ import org.slf4j.LoggerFactory;
 /** The ingest members of one node. It opens and deletes copies as the replica sets change, and routes requests to them. */
 public final class IngestService implements LocalPartitions {
     private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
-    public static final long DEFAULT_MAX_CHUNK_BYTES = 32 << 20;
     private static final long POLL_PERIOD_NANOS = 100 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
@@ -54,7 +53,7 @@ public final class IngestService implements LocalPartitions {
     private Scheduler.@Nullable Timer pollTimer;
 
     public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
-        this(endpoint, catalog, topology, DEFAULT_MAX_CHUNK_BYTES);
+        this(endpoint, catalog, topology, endpoint.capacities().chunkBytes());
     }
 
     /** {@code maxChunkBytes} is the size of a log file, which is the unit of trimming and of copying history. */

@@ -131,7 +131,8 @@ final class ScanFixture implements Fragment.Output {
                 PipelineCompiler.compile(PLAN, new PipelineOptions(0, Map.of(), 1 << 20)),
                 0,
                 lookback,
-                input.describeBacklog());
+                input.describeBacklog(),
+                environment.capacities().stepRowCount());
         fragment = new Fragment(
                 environment, program, input.getUnion(), Lane.createEmpty(program, 0), Fragment.Backlog.SKIP, this);
         fragment.start();

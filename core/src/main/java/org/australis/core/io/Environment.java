@@ -9,4 +9,5 @@ public record Environment(
         Transport transport,
         Storage storage,
         BootMemory bootMemory,
-        RandomGenerator random) {}
+        RandomGenerator random,
+        Capacities capacities) {}

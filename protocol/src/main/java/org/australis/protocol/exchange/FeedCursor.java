@@ -12,7 +12,7 @@ import org.australis.protocol.session.Session;
 
 /** Answers a fetch from a stored feed. */
 public final class FeedCursor implements BacklogSender.Cursor {
-    private static final int STEP_ROW_COUNT = 2048;
+    private static final int STEPS_PER_LANE_STEP = 8;
 
     private final Feed feed;
     private final long end;
@@ -44,7 +44,7 @@ public final class FeedCursor implements BacklogSender.Cursor {
             session.send(new FeedMessage.Trimmed(feed.getRetainedFrom())::write);
             return false;
         }
-        long stepEnd = feed.findStepEnd(position, end, STEP_ROW_COUNT);
+        long stepEnd = feed.findStepEnd(position, end, Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP));
         try {
             for (Segment segment : feed.read(position, stepEnd)) {
                 session.send(new FeedMessage.Data(segment, OriginTimeline.NO_ORIGIN, true)::write);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.batch.RowHash;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -17,15 +18,26 @@ public final class Feed {
     private final SegmentLog log;
     private final Overlay overlay;
     private final FollowedView followedView = new FollowedView();
+    private final int stepRowCount;
     private long liveFrontier;
     private long quotaBytes = Long.MAX_VALUE;
     private long evictedEnd = Timestamps.BEGINNING;
 
-    /** Opens the feed in a directory. Stored stable segments that are contiguous from {@code start} are kept. */
     public Feed(Storage storage, String directory, long start) {
-        log = new SegmentLog(storage, directory + "/stable", start);
-        overlay = new Overlay(storage, directory + "/tentative");
+        this(storage, directory, start, Capacities.DEFAULT);
+    }
+
+    /** Opens the feed in a directory. Stored stable segments that are contiguous from {@code start} are kept. */
+    public Feed(Storage storage, String directory, long start, Capacities capacities) {
+        stepRowCount = capacities.stepRowCount();
+        log = new SegmentLog(storage, directory + "/stable", start, capacities.blockBytes());
+        overlay = new Overlay(storage, directory + "/tentative", capacities.blockBytes());
         liveFrontier = log.getEnd();
+    }
+
+    /** Returns {@link Capacities#stepRowCount}. */
+    public int getStepRowCount() {
+        return stepRowCount;
     }
 
     public long getRetainedFrom() {

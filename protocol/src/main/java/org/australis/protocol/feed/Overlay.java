@@ -23,16 +23,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Overlay {
     private static final FileFormat FORMAT = new FileFormat("AOVL", 1);
-    private static final long MAX_MEMORY_BYTES = 64 << 10;
-    private static final long MAX_MERGED_BYTES = 48 << 10;
-    /** A file holds this much or a quarter of all, so few are open and little is left when their rows are removed. */
-    private static final long MIN_FILE_BYTES = 512 << 10;
+    /** A file holds this many blocks or a quarter of all, so few are open and little is left when their rows are removed. */
+    private static final long MIN_FILE_BLOCK_COUNT = 8;
 
     /** A spill file. It is needed until the stable frontier reaches {@code end}. */
     private record SpillFile(String path, RecordFile file, long end) {}
 
     private final Storage storage;
     private final String directory;
+    private final int blockBytes;
     private final TreeMap<Long, Segment> segmentsByStart = new TreeMap<>();
     private final SpanSet coverage = new SpanSet();
     private final SpanSet stableCoverage = new SpanSet();
@@ -42,7 +41,8 @@ final class Overlay {
     private long spilledBytes;
     private long nextFileNumber;
 
-    Overlay(Storage storage, String directory) {
+    Overlay(Storage storage, String directory, int blockBytes) {
+        this.blockBytes = blockBytes;
         this.storage = storage;
         this.directory = directory;
         storage.delete(directory);
@@ -103,7 +103,7 @@ final class Overlay {
         if (segment.getRowCount() > 0) {
             unspilled.addLast(segment);
             unspilledBytes += segment.estimateBytes();
-            while (unspilledBytes - segment.estimateBytes() > MAX_MEMORY_BYTES) {
+            while (unspilledBytes - segment.estimateBytes() > blockBytes) {
                 spillOldest();
             }
         }
@@ -163,7 +163,7 @@ final class Overlay {
         long byteCount = 0;
         for (Segment next = segmentsByStart.get(oldest.from()); next != null; next = segmentsByStart.get(next.to())) {
             byteCount += next.estimateBytes();
-            if (byteCount > MAX_MERGED_BYTES
+            if (byteCount > blockBytes * 3L / 4
                     || next.payload().isSpilled()
                     || !next.payload().isWithin(next.from(), next.to())
                     || !next.missing().equals(oldest.missing())) {
@@ -175,7 +175,9 @@ final class Overlay {
     }
 
     private void spill(Segment segment) {
-        if (spillFiles.isEmpty() || spillFiles.getLast().file().size() >= Math.max(MIN_FILE_BYTES, spilledBytes / 4)) {
+        if (spillFiles.isEmpty()
+                || spillFiles.getLast().file().size()
+                        >= Math.max(MIN_FILE_BLOCK_COUNT * blockBytes, spilledBytes / 4)) {
             String path = directory + "/" + nextFileNumber++;
             spillFiles.addLast(new SpillFile(path, RecordFile.open(storage, path, FORMAT), Timestamps.BEGINNING));
         }

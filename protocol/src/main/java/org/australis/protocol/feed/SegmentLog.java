@@ -8,8 +8,7 @@ import org.australis.core.time.Timestamps;
 
 /** A contiguous sequence of stable segments. The newest are in memory, and the rest are in files. */
 final class SegmentLog {
-    private static final int BLOCK_BYTES = 64 << 10;
-
+    private final int blockBytes;
     private final BlockFiles files;
     private final ArrayDeque<Segment> tail = new ArrayDeque<>();
     private long tailBytes;
@@ -17,7 +16,8 @@ final class SegmentLog {
     private long end;
 
     /** Opens the log in a directory, and keeps what is contiguous from {@code start}. */
-    SegmentLog(Storage storage, String directory, long start) {
+    SegmentLog(Storage storage, String directory, long start, int blockBytes) {
+        this.blockBytes = blockBytes;
         files = new BlockFiles(storage, directory);
         this.start = start;
         end = files.recover(start);
@@ -39,7 +39,7 @@ final class SegmentLog {
             tail.addLast(extended);
         } else {
             // The newest segment stays in memory, because a reader that keeps up needs only that one.
-            if (tailBytes >= BLOCK_BYTES) {
+            if (tailBytes >= blockBytes) {
                 flush();
             }
             tail.addLast(segment);

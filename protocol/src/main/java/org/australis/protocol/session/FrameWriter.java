@@ -15,24 +15,24 @@ final class FrameWriter {
     /** Well below the transport's limit, so that one frame on a slow link does not look like silence. */
     static final int MAX_BODY_BYTES = 128 << 10;
 
-    static final int CREDIT_BYTES = 4 << 20;
-
     private static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
-    private static final int ACKNOWLEDGEMENT_THRESHOLD_BYTES = CREDIT_BYTES / 16;
+    private static final int ACKNOWLEDGEMENTS_PER_CREDIT = 16;
     private static final int MAX_RETAINED_BYTES = 64 << 10;
 
     private final Transport.Connection connection;
     private final Clock clock;
     private final PeerClock peerClock;
+    private final int creditBytes;
     private WireWriter body = new WireWriter();
     private long bytesInFlight;
     private int bytesToAcknowledge;
     private long lastSendTime;
 
-    FrameWriter(Transport.Connection connection, Clock clock, PeerClock peerClock) {
+    FrameWriter(Transport.Connection connection, Clock clock, PeerClock peerClock, int creditBytes) {
         this.connection = connection;
         this.clock = clock;
         this.peerClock = peerClock;
+        this.creditBytes = creditBytes;
     }
 
     static byte[] encodeRefusal(AustralisException cause) {
@@ -87,7 +87,7 @@ final class FrameWriter {
     }
 
     boolean hasCredit() {
-        return bytesInFlight + body.size() < CREDIT_BYTES;
+        return bytesInFlight + body.size() < creditBytes;
     }
 
     /** Accounts for a received frame, and returns whether the peer needs an acknowledgement now. */
@@ -98,7 +98,7 @@ final class FrameWriter {
         }
         bytesInFlight -= acknowledgedBytes;
         bytesToAcknowledge += bodyBytes;
-        return bytesToAcknowledge >= ACKNOWLEDGEMENT_THRESHOLD_BYTES;
+        return bytesToAcknowledge >= creditBytes / ACKNOWLEDGEMENTS_PER_CREDIT;
     }
 
     private void beginRecord(RecordType type, long sessionId, int payloadBytes) {

@@ -72,7 +72,7 @@ final class Link {
         this.dialer = dialer;
         heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
         isControl = trafficClass == TrafficClass.CONTROL;
-        writer = new FrameWriter(connection, messenger.getClock(), peerClock);
+        writer = new FrameWriter(connection, messenger.getClock(), peerClock, messenger.getCreditBytes());
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();
         }

@@ -129,6 +129,10 @@ public final class SessionMessenger implements Messenger {
         return (int) (nanos / TICK_NANOS);
     }
 
+    int getCreditBytes() {
+        return environment.capacities().creditBytes();
+    }
+
     Clock getClock() {
         return environment.clock();
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
@@ -45,8 +46,8 @@ class SessionAuthenticationTest {
             @Override
             public void onConnect() {
                 tunnel.send(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind).encode());
-                FrameWriter writer =
-                        new FrameWriter(tunnel, client.environment().clock(), new PeerClock());
+                FrameWriter writer = new FrameWriter(
+                        tunnel, client.environment().clock(), new PeerClock(), Capacities.DEFAULT.creditBytes());
                 writer.writeOpen(0, Service.FEED);
                 writer.sendFrame();
             }
@@ -142,7 +143,13 @@ class SessionAuthenticationTest {
             public void listen(Function<Connection, Handler> acceptor) {}
         };
         Environment environment = new Environment(
-                base.clock(), base.scheduler(), slowTransport, base.storage(), base.bootMemory(), base.random());
+                base.clock(),
+                base.scheduler(),
+                slowTransport,
+                base.storage(),
+                base.bootMemory(),
+                base.random(),
+                base.capacities());
         Session session = Endpoints.createClient("dialer", "region-a", target.config(), environment, TestNetwork.TOKEN)
                 .messenger()
                 .connect("b", Service.FEED, TrafficClass.LIVE, new RecordingHandler());

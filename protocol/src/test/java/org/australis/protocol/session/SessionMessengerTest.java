@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Capacities;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
 import org.australis.testkit.SimulatedWorld;
@@ -63,7 +64,8 @@ class SessionMessengerTest {
         }
         world.getProcess("b").pause();
         world.runFor(2 * SECOND);
-        assertThat(Arrays.stream(sentCounts).sum()).isEqualTo(FrameWriter.CREDIT_BYTES / GreedySender.MESSAGE_BYTES);
+        assertThat(Arrays.stream(sentCounts).sum())
+                .isEqualTo(Capacities.DEFAULT.creditBytes() / GreedySender.MESSAGE_BYTES);
         world.getProcess("b").resume();
         world.runUntil(() -> serverEvents.messages.size() > 1500, 5 * SECOND);
         assertThat(Arrays.stream(sentCounts).min().orElseThrow()).isGreaterThan(400);

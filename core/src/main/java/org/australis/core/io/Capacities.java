@@ -1,0 +1,23 @@
+package org.australis.core.io;
+
+/**
+ * The sizes of a process's steps, buffers and quotas. They change no bit of stable output. A real process uses
+ * {@link #DEFAULT}. The simulation draws much smaller ones, so that its small load reaches every limit.
+ *
+ * @param stepRowCount about the most input rows of one step of a lane; the steps of transfers are derived from it
+ * @param creditBytes the unacknowledged bytes of one connection, which must be equal at both ends
+ * @param blockBytes the size of a feed's blocks on disk, and of the segments that it keeps in memory
+ * @param chunkBytes the size of an ingest log's files, which is the unit of trimming and of copying history
+ * @param spoolQuotaBytes the input that a blocked replica stores; it fetches the rest again (journal/spool-quota.md)
+ * @param heapBytes the memory from which the quotas of fragments are derived
+ */
+public record Capacities(
+        int stepRowCount, int creditBytes, int blockBytes, long chunkBytes, long spoolQuotaBytes, long heapBytes) {
+    public static final Capacities DEFAULT = new Capacities(
+            16_384, 4 << 20, 64 << 10, 32 << 20, 96 << 20, Runtime.getRuntime().maxMemory());
+
+    /** Returns these capacities with other sizes of files and spools. */
+    public Capacities withDiskSizes(long newChunkBytes, long newSpoolQuotaBytes) {
+        return new Capacities(stepRowCount, creditBytes, blockBytes, newChunkBytes, newSpoolQuotaBytes, heapBytes);
+    }
+}
