@@ -9,6 +9,7 @@ import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -132,39 +133,46 @@ public final class AdminService {
     private CompletableFuture<QueryDescription> describeQuery(NameRequest request) {
         return readVersions(request)
                 .thenApply(versions -> describeVersion(
-                        versions.getLast(), versions, versions.getFirst().computeRecordStart()));
+                        versions.entries().getLast(),
+                        versions,
+                        versions.entries().getFirst().computeRecordStart()));
     }
 
     private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
         return readVersions(request)
-                .thenApply(versions -> new AdminMethods.QueryVersions(versions.stream()
+                .thenApply(versions -> new AdminMethods.QueryVersions(versions.entries().stream()
                         .map(version -> describeVersion(version, versions, version.computeRecordStart()))
                         .toList()));
     }
 
-    private CompletableFuture<List<QueryEntry>> readVersions(NameRequest request) {
+    private record StoredVersions(List<QueryEntry> entries, QueryIdentityEntry identity) {}
+
+    private CompletableFuture<StoredVersions> readVersions(NameRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
         return CatalogLookup.readSnapshotWith(catalog, QueryEntry.KIND, name).thenApply(snapshot -> {
             QueryEntry query = snapshot.get(QueryEntry.KIND, name);
             if (query.span().to() != Timestamps.END) {
                 throw AustralisException.invalid("'" + name + "' is a replaced version; use the name before the '@'");
             }
-            return query.listVersions(snapshot);
+            return new StoredVersions(
+                    query.listVersions(snapshot), QueryIdentityEntry.resolveIdentity(snapshot, query));
         });
     }
 
     /** The first version's schema admits the rows of all later ones. */
-    private static QueryDescription describeVersion(QueryEntry query, List<QueryEntry> versions, long start) {
+    private static QueryDescription describeVersion(QueryEntry query, StoredVersions versions, long start) {
         return new QueryDescription(
                 query.id(),
-                versions.getLast().name(),
-                versions.getFirst().plan().schema(),
+                versions.entries().getLast().name(),
+                versions.entries().getFirst().plan().schema(),
                 query.keyColumns(),
                 start,
                 query.maxDelayNanos(),
                 Monotonicity.isMonotonic(query.plan()),
                 query.stages().size() - 1,
                 query.listOutputNodes(),
-                query.listCombiningNodes());
+                query.listCombiningNodes(),
+                versions.identity().firstId(),
+                versions.identity().keyTolerances());
     }
 }

@@ -3,12 +3,14 @@ package org.australis.cluster.admin;
 import java.util.List;
 import java.util.Set;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.placement.QueryPlacer;
 import org.australis.cluster.placement.ScanStreams;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.KeyTolerance;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.QueryPlanner;
@@ -47,6 +49,11 @@ final class QueryCreator {
         QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
         statement.position().locateErrors(() -> {
             draft.putEntry(QueryEntry.KIND, name, query);
+            List<KeyTolerance> tolerances =
+                    statement.options().resolveKeyTolerances(query.plan().schema());
+            if (!tolerances.isEmpty()) {
+                draft.putEntry(QueryIdentityEntry.KIND, name, new QueryIdentityEntry(query.id(), tolerances));
+            }
             return query;
         });
         return "created query " + name + " with start " + Timestamps.format(query.start());
@@ -59,6 +66,14 @@ final class QueryCreator {
                 statement, start instanceof StartOption.At ? start : new StartOption.Earliest(), new InputTimes());
         return statement.position().locateErrors(() -> {
             VersionPlanner.requireCompatibleResult(oldVersion, query);
+            if (!QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), oldVersion)
+                    .keyTolerances()
+                    .equals(statement
+                            .options()
+                            .resolveKeyTolerances(query.plan().schema()))) {
+                throw AustralisException.invalid("query " + oldVersion.name()
+                        + " has other WITHIN tolerances in its key; its replacement needs the same option key");
+            }
             return query;
         });
     }

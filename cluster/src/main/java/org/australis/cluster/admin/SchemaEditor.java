@@ -4,6 +4,7 @@ import java.util.List;
 import org.australis.cluster.catalog.CatalogKind;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.metadata.ViewEntry;
@@ -63,6 +64,7 @@ final class SchemaEditor {
         List<QueryEntry> versions = query.listVersions(draft.getSnapshot());
         if (drop.purge()) {
             versions.forEach(version -> draft.deleteEntry(QueryEntry.KIND, version.name()));
+            draft.deleteEntry(QueryIdentityEntry.KIND, drop.name());
             return "dropped query " + drop.name() + " and purged its record";
         }
         versions.forEach(version -> draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped()));

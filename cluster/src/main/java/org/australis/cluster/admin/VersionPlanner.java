@@ -4,6 +4,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.cluster.metadata.DisplacementEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.ReplacementEntry;
 import org.australis.cluster.metadata.VersionSpan;
 import org.australis.core.AustralisException;
@@ -39,6 +40,10 @@ final class VersionPlanner {
             }
             inputFrom = Timestamps.subtract(boundary, lookback);
         }
+        draft.putEntry(
+                QueryIdentityEntry.KIND,
+                oldVersion.name(),
+                QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), oldVersion));
         QueryEntry replaced = oldVersion.markReplaced(boundary);
         draft.putEntry(QueryEntry.KIND, replaced.name(), replaced);
         draft.putEntry(

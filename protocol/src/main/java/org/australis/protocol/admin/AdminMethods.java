@@ -3,7 +3,9 @@ package org.australis.protocol.admin;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
@@ -129,6 +131,8 @@ public final class AdminMethods {
      * @param outputStage the index of the last stage
      * @param outputNodes the replicas of the last stage
      * @param bridgedNodes the nodes that combine the input of several regions, which a subscriber offers to connect to others
+     * @param firstId the {@code id} of the query's first version, which CREATE OR REPLACE QUERY leaves unchanged
+     * @param keyTolerances the parts of the key in which the rows of one alert may differ
      */
     public record QueryDescription(
             long id,
@@ -140,5 +144,40 @@ public final class AdminMethods {
             boolean monotonic,
             int outputStage,
             List<String> outputNodes,
-            List<String> bridgedNodes) {}
+            List<String> bridgedNodes,
+            long firstId,
+            List<KeyTolerance> keyTolerances) {
+        /** Supplies the last two components, which the description in an alert state file of version 1 lacks. */
+        public QueryDescription {
+            firstId = firstId == 0 ? id : firstId;
+            keyTolerances = Objects.requireNonNullElse(keyTolerances, List.of());
+        }
+
+        /** Describes a query that has one version and an exact key. */
+        public QueryDescription(
+                long id,
+                String name,
+                Schema schema,
+                List<Integer> keyColumns,
+                long start,
+                long maxDelayNanos,
+                boolean monotonic,
+                int outputStage,
+                List<String> outputNodes,
+                List<String> bridgedNodes) {
+            this(
+                    id,
+                    name,
+                    schema,
+                    keyColumns,
+                    start,
+                    maxDelayNanos,
+                    monotonic,
+                    outputStage,
+                    outputNodes,
+                    bridgedNodes,
+                    id,
+                    List.of());
+        }
+    }
 }

@@ -13,7 +13,15 @@ final class Descriptions {
     record TableBody(
             String name, List<ColumnBody> columns, @Nullable String timeColumn) {}
 
-    record QueryBody(long id, String name, List<ColumnBody> columns, List<String> key) {}
+    record ToleranceBody(List<String> columns, String limit) {}
+
+    record QueryBody(
+            long id,
+            long firstId,
+            String name,
+            List<ColumnBody> columns,
+            List<String> key,
+            List<ToleranceBody> keyTolerances) {}
 
     private Descriptions() {}
 
@@ -29,11 +37,19 @@ final class Descriptions {
         List<ColumnBody> columns = listColumns(query.schema());
         return new QueryBody(
                 query.id(),
+                query.firstId(),
                 query.name(),
                 columns,
-                query.keyColumns().stream()
-                        .map(index -> columns.get(index).name())
+                listNames(columns, query.keyColumns()),
+                query.keyTolerances().stream()
+                        .map(tolerance -> new ToleranceBody(
+                                listNames(columns, tolerance.columns()),
+                                tolerance.limit().toPlainString()))
                         .toList());
+    }
+
+    private static List<String> listNames(List<ColumnBody> columns, List<Integer> indexes) {
+        return indexes.stream().map(index -> columns.get(index).name()).toList();
     }
 
     private static List<ColumnBody> listColumns(Schema schema) {

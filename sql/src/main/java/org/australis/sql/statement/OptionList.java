@@ -95,14 +95,15 @@ final class OptionList {
         return choices.get(names.indexOf(value.getLowerCaseText()));
     }
 
-    /** Returns a comma-separated list without duplicates. */
+    /** Returns a comma-separated list without duplicates. A comma in parentheses does not separate items. */
     List<String> getList(String name) {
         Token value = values.get(name);
         if (value == null) {
             return List.of();
         }
-        List<String> items =
-                Arrays.stream(value.text().split(",", -1)).map(String::strip).toList();
+        List<String> items = Arrays.stream(value.text().split(",(?![^(),]*\\))", -1))
+                .map(String::strip)
+                .toList();
         if (items.contains("") || new HashSet<>(items).size() < items.size()) {
             throw value.position()
                     .createError("option " + name + " must be a comma-separated list of distinct names, but is "

@@ -1,7 +1,13 @@
 package org.australis.sql.statement;
 
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
 import org.australis.sql.syntax.Position;
 
@@ -9,7 +15,7 @@ import org.australis.sql.syntax.Position;
  * The options of CREATE QUERY, with the defaults applied.
  *
  * @param regions the regions that each get a whole chain, or empty if the cluster chooses
- * @param keyColumnNames empty for all columns
+ * @param keyTerms the text of each {@link KeyTerm}; empty for all columns
  * @param retentionNanos {@code Timestamps.END} if unlimited
  * @param keyPosition the position of the {@code key} option's value
  */
@@ -19,19 +25,43 @@ public record QueryOptions(
         List<String> regions,
         PlannerOptions plannerOptions,
         StartOption start,
-        List<String> keyColumnNames,
+        List<String> keyTerms,
         long retentionNanos,
         Position keyPosition) {
     /** Returns the indexes of the key columns in the query's result. */
     public List<Integer> resolveKeyColumns(Schema schema) {
-        if (keyColumnNames.isEmpty()) {
+        if (keyTerms.isEmpty()) {
             return IntStream.range(0, schema.size()).boxed().toList();
         }
-        for (String name : keyColumnNames) {
-            if (schema.indexOf(name) < 0) {
-                throw keyPosition.createError("key column '" + name + "' is not a column of the query's result");
+        return parseKeyTerms(schema).stream()
+                .flatMap(term -> term.columns().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the tolerances of the key. Those of timestamps come first, since subscribers index alerts by the first. */
+    public List<KeyTolerance> resolveKeyTolerances(Schema schema) {
+        return parseKeyTerms(schema).stream()
+                .flatMap(term -> Stream.ofNullable(term.tolerance()))
+                .sorted(Comparator.comparing(tolerance ->
+                        schema.getType(tolerance.columns().getFirst()).kind() != DataType.Kind.TIMESTAMP))
+                .toList();
+    }
+
+    private List<KeyTerm> parseKeyTerms(Schema schema) {
+        List<KeyTerm> terms = keyPosition.locateErrors(() -> keyTerms.stream()
+                .map(text -> KeyTerm.parseTerm(text, schema))
+                .distinct()
+                .toList());
+        Set<Integer> seenColumns = new HashSet<>();
+        for (KeyTerm term : terms) {
+            for (int column : term.columns()) {
+                if (!seenColumns.add(column)) {
+                    throw keyPosition.createError("option key names the column '"
+                            + schema.getField(column).name() + "' twice");
+                }
             }
         }
-        return keyColumnNames.stream().map(schema::indexOf).distinct().toList();
+        return terms;
     }
 }
