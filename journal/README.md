@@ -26,6 +26,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [independent-check](independent-check.md) | Independent check of the promises |
 | [ingest-commit-rule](ingest-commit-rule.md) | When input may become stable |
 | [ingest-epoch-rollback](ingest-epoch-rollback.md) | A rolled-back disk must not revive an ingest epoch |
+| [ingest-eviction](ingest-eviction.md) | Evicting a member whose disk hangs, and no other |
 | [ingest-log-layout](ingest-log-layout.md) | Layout of the ingest log |
 | [ingest-model](ingest-model.md) | Model checking the ingest protocol |
 | [interval-join](interval-join.md) | Interval join |

@@ -11,6 +11,7 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.admission.SourceAcceptor;
 import org.australis.cluster.ingest.admission.SourceGateway;
+import org.australis.cluster.ingest.replication.DiskProbe;
 import org.australis.cluster.ingest.replication.EpochGuard;
 import org.australis.cluster.ingest.replication.Member;
 import org.australis.cluster.ingest.replication.PeerAcceptor;
@@ -45,6 +46,7 @@ public final class IngestService implements LocalPartitions {
     private final long maxChunkBytes;
     private final EpochGuard epochGuard;
     private final CopyDirectories directories;
+    private final DiskProbe diskProbe;
     private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
     /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
     private final Map<PartitionId, PartitionEntry> entries = new HashMap<>();
@@ -64,6 +66,7 @@ public final class IngestService implements LocalPartitions {
         this.maxChunkBytes = maxChunkBytes;
         epochGuard = new EpochGuard(endpoint.environment(), catalog);
         directories = new CopyDirectories(endpoint.environment());
+        diskProbe = new DiskProbe(endpoint.environment());
     }
 
     public void start() {
@@ -187,6 +190,14 @@ public final class IngestService implements LocalPartitions {
     }
 
     private CompletableFuture<Probes.Status> handleProbe(Probes.Request request) {
+        CompletableFuture<Probes.Status> status = describeCopy(request);
+        Member member = findMember(request.id());
+        return request.testDisk() && (member == null || !member.isMember())
+                ? status.thenCombine(diskProbe.testDisk(), (value, isWorking) -> value.withDiskStalled(!isWorking))
+                : status;
+    }
+
+    private CompletableFuture<Probes.Status> describeCopy(Probes.Request request) {
         PartitionEntry latest = request.entry() == null ? null : learnEntry(request.entry());
         Member member = findMember(request.id());
         if (member != null) {

@@ -111,7 +111,7 @@ public final class StreamAdministration {
                 .thenCompose(entry -> Probes.probeNodes(
                         endpoint.rpc(),
                         entry.members(),
-                        new Probes.Request(id, entry, Term.NONE),
+                        new Probes.Request(id, entry, Term.NONE, false),
                         DESCRIBE_TIMEOUT_NANOS))
                 .thenCompose(statuses -> {
                     if (statuses.values().stream().anyMatch(Probes.Status::hasPrimary)) {
@@ -120,11 +120,12 @@ public final class StreamAdministration {
                                 "ingest partition " + id + " has a primary and needs no recovery");
                     }
                     String node = statuses.entrySet().stream()
+                            .filter(status -> !status.getValue().diskStalled())
                             .max(Comparator.comparing(
                                     status -> status.getValue().lastPosition()))
                             .orElseThrow(() -> new AustralisException(
                                     AustralisException.Code.UNAVAILABLE,
-                                    "no member of ingest partition " + id + " answers"))
+                                    "no member of ingest partition " + id + " answers and has a working disk"))
                             .getKey();
                     return endpoint.rpc()
                             .call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS)

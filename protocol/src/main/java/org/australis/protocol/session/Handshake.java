@@ -10,7 +10,7 @@ import org.australis.protocol.security.Role;
 
 /** The first frame of a connection, which the connecting side sends. */
 record Handshake(String name, String token, TrafficClass trafficClass, PeerKind peerKind) {
-    static final int PROTOCOL_VERSION = 2;
+    static final int PROTOCOL_VERSION = 3;
     static final int MAX_BYTES = 1024;
 
     /** "AUST" in little-endian order. */

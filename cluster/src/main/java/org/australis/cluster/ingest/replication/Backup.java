@@ -72,13 +72,13 @@ final class Backup {
             }
             return;
         }
-        store.append(append.entry(), null, originNanos);
+        replica.append(append.entry(), null, originNanos);
         for (EncodedEntry entry = earlyEntries.remove(log.getLastIndex() + 1);
                 entry != null;
                 entry = earlyEntries.remove(log.getLastIndex() + 1)) {
-            store.append(entry, null, PartitionView.NO_ORIGIN);
+            replica.append(entry, null, PartitionView.NO_ORIGIN);
         }
-        log.sync(acknowledgeTask);
+        replica.syncLog(acknowledgeTask);
     }
 
     void handleCommit(PeerMessage.Commit commit) {

@@ -19,7 +19,6 @@ final class BackupLink {
     private static final long MAX_UNACKNOWLEDGED_LIVE_BYTES = 4 << 20;
 
     private final Replica replica;
-    private final String name;
     private final Term term;
     private final boolean newcomer;
     private final Runnable progressListener;
@@ -32,11 +31,9 @@ final class BackupLink {
     private long nextIndex;
     private long acknowledgedIndex;
     private long unacknowledgedBytes;
-    private long waitStartNanos;
 
     BackupLink(Replica replica, String name, Term term, boolean newcomer, Runnable progressListener) {
         this.replica = replica;
-        this.name = name;
         this.term = term;
         this.newcomer = newcomer;
         this.progressListener = progressListener;
@@ -53,13 +50,6 @@ final class BackupLink {
     /** Returns the last index that the backup has acknowledged in the current round, or 0. */
     long getAcknowledgedIndex() {
         return acknowledgedIndex;
-    }
-
-    /** Returns how long {@code member} has left sent entries without any acknowledgement, or 0 if it is another backup. */
-    long getAcknowledgementDelayNanos(String member) {
-        return name.equals(member) && !unacknowledgedSizes.isEmpty()
-                ? replica.endpoint.monotonicNanos() - waitStartNanos
-                : 0;
     }
 
     /** Replicates the entry that the primary has just appended. */
@@ -130,7 +120,6 @@ final class BackupLink {
     }
 
     private void handleAcknowledge(long index) {
-        waitStartNanos = index > acknowledgedIndex ? replica.endpoint.monotonicNanos() : waitStartNanos;
         acknowledgedIndex = index;
         while (nextIndex - unacknowledgedSizes.size() <= index) {
             unacknowledgedBytes -= unacknowledgedSizes.dequeueInt();
@@ -151,7 +140,6 @@ final class BackupLink {
 
     private void sendNextEntry(PeerSession session, EncodedEntry entry, long originNanos) {
         session.send(new PeerMessage.Append(round, nextIndex++, originNanos, entry));
-        waitStartNanos = unacknowledgedSizes.isEmpty() ? replica.endpoint.monotonicNanos() : waitStartNanos;
         unacknowledgedSizes.enqueue(entry.bytes().length);
         unacknowledgedBytes += entry.bytes().length;
     }

@@ -53,7 +53,7 @@ final class Election {
 
     /** Starts an attempt if one is due. */
     void poll() {
-        if (running || replica.endpoint.monotonicNanos() < nextAttemptNanos) {
+        if (running || replica.isDiskStalled() || replica.endpoint.monotonicNanos() < nextAttemptNanos) {
             return;
         }
         List<String> nodes = new ArrayList<>(replica.getEntry().listHolders());
@@ -96,7 +96,9 @@ final class Election {
             recoveryDelay.recordSplit(now);
             return;
         }
-        if (recoveryDelay.isDelayed(now) || !self.equals(findBestCandidate(statuses))) {
+        // A node that cannot sync can neither lead nor seal its copy.
+        statuses.values().removeIf(Probes.Status::diskStalled);
+        if (recoveryDelay.isDelayed(now) || !self.equals(findBestCandidate(statuses, reachesHome))) {
             return;
         }
         if (!replica.isMember()) {
@@ -121,13 +123,12 @@ final class Election {
     }
 
     /** Prefers members to evicted holders, then free disk space, then the home region, then the longest log. */
-    private @Nullable String findBestCandidate(Map<String, Probes.Status> statuses) {
+    private @Nullable String findBestCandidate(Map<String, Probes.Status> statuses, boolean reachesHome) {
         PartitionEntry entry = replica.getEntry();
         Function<String, Probes.Status> getStatus = node -> Objects.requireNonNull(statuses.get(node));
         return entry.listHolders().stream()
                 .filter(node -> TakeoverRule.isLogComplete(entry, node, statuses))
-                .filter(node -> statuses.keySet().stream().anyMatch(replica::isInHomeRegion)
-                        || getStatus.apply(node).hasDemand())
+                .filter(node -> reachesHome || getStatus.apply(node).hasDemand())
                 .min(Comparator.<String, Boolean>comparing(
                                 node -> !entry.members().contains(node))
                         .thenComparing(node -> getStatus.apply(node).diskFull())

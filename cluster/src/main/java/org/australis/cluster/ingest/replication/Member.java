@@ -67,8 +67,7 @@ public final class Member {
         this.listener = listener;
         replica = new Replica(endpoint, catalog, topology, epochGuard, store, directory, entry, new RoleSwitch());
         peers = new PeerGroup(replica);
-        setChanger = new SetChanger(
-                replica, peers, member -> primary == null ? 0 : primary.getAcknowledgementDelayNanos(member));
+        setChanger = new SetChanger(replica, peers);
         election = new Election(replica, setChanger);
         epochSurvey = new EpochSurvey(replica);
         historyCopier = new HistoryCopier(replica, directory);
@@ -181,6 +180,14 @@ public final class Member {
     /** Runs the timeouts. Call it about every 100 ms. */
     public void poll() {
         replica.measureDiskSpace();
+        replica.syncMonitor.updateLag(peers.findMinSyncNanos(), replica.endpoint.monotonicNanos());
+        if (ownTerm != null && replica.isDiskStalled()) {
+            LOG.warn(
+                    "Resigning from term {} of {}: the syncs of this node have stopped",
+                    ownTerm,
+                    getEntry().id());
+            endRole();
+        }
         if (!isReadable()) {
             replica.store.getView().resetListeners();
         }
@@ -323,7 +330,9 @@ public final class Member {
 
     private @Nullable String findFirstUsableMember() {
         return getEntry().members().stream()
-                .filter(node -> !peers.isDiskFull(node) && peers.getSilenceNanos(node) < MAX_PRIMARY_SILENCE_NANOS)
+                .filter(node -> !peers.isDiskFull(node)
+                        && peers.getLagNanos(node) < SyncMonitor.STALL_NANOS
+                        && peers.getSilenceNanos(node) < MAX_PRIMARY_SILENCE_NANOS)
                 .findFirst()
                 .orElse(null);
     }

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.session.TrafficClass;
@@ -57,6 +58,32 @@ final class PeerGroup {
         return peer == null ? 0 : replica.endpoint.monotonicNanos() - peer.lastHeardNanos;
     }
 
+    /** Returns the longer silence of the two directions. In a one-way split, a member is heard but does not hear. */
+    long getDisconnectionNanos(String name) {
+        Peer peer = peers.get(name);
+        long reportedNanos = peer == null || peer.lastHeartbeat == null ? 0 : peer.lastHeartbeat.silenceNanos();
+        return Math.max(getSilenceNanos(name), reportedNanos);
+    }
+
+    /** Returns the lag of this node's disk, or that of another member's as of its last heartbeat. */
+    long getLagNanos(String name) {
+        Peer peer = peers.get(name);
+        if (peer == null) {
+            return replica.syncMonitor.getLagNanos(replica.endpoint.monotonicNanos());
+        }
+        return peer.lastHeartbeat == null ? 0 : peer.lastHeartbeat.lagNanos();
+    }
+
+    /** Returns the shortest duration of a sync that a connected member has reported. */
+    OptionalLong findMinSyncNanos() {
+        return peers.entrySet().stream()
+                .filter(peer -> getDisconnectionNanos(peer.getKey()) <= SetChanger.MAX_SILENCE_NANOS)
+                .map(peer -> peer.getValue().lastHeartbeat)
+                .filter(Objects::nonNull)
+                .mapToLong(PeerMessage.Heartbeat::syncNanos)
+                .min();
+    }
+
     /** Returns whether every other member has reported a commit in {@code term} and a complete history. */
     boolean isHistoryComplete(Term term) {
         return peers.values().stream()
@@ -108,12 +135,16 @@ final class PeerGroup {
         long now = replica.endpoint.monotonicNanos();
         if (now >= nextHeartbeatNanos) {
             nextHeartbeatNanos = now + HEARTBEAT_PERIOD_NANOS;
-            PeerMessage heartbeat = new PeerMessage.Heartbeat(
-                    replica.store.getCommitted().getLastPosition(),
-                    historyComplete,
-                    replica.isDiskFull(),
-                    activeStreams);
-            peers.values().forEach(peer -> peer.session.send(heartbeat));
+            for (Peer peer : peers.values()) {
+                peer.session.send(new PeerMessage.Heartbeat(
+                        replica.store.getCommitted().getLastPosition(),
+                        historyComplete,
+                        replica.isDiskFull(),
+                        replica.syncMonitor.getSyncNanos(now),
+                        replica.syncMonitor.getLagNanos(now),
+                        now - peer.lastHeardNanos,
+                        activeStreams));
+            }
             activeStreams.clear();
         }
     }

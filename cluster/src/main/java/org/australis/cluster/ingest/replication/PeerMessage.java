@@ -51,7 +51,13 @@ sealed interface PeerMessage {
             case HELLO -> new Hello(Json.decode(reader.readBytes(), PartitionEntry.class));
             case HEARTBEAT ->
                 new Heartbeat(
-                        LogPosition.read(reader), reader.readBoolean(), reader.readBoolean(), StreamSets.read(reader));
+                        LogPosition.read(reader),
+                        reader.readBoolean(),
+                        reader.readBoolean(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        reader.readVarLong(),
+                        StreamSets.read(reader));
             case OFFER -> new Offer(reader.readLong(), EncodedEntry.decode(reader.readBytes()));
             case LEAD ->
                 new Lead(
@@ -87,8 +93,21 @@ sealed interface PeerMessage {
         }
     }
 
-    /** Relays the commit position and the streams whose sources the sender has just heard from. */
-    record Heartbeat(LogPosition committed, boolean historyComplete, boolean diskFull, BitSet activeStreams)
+    /**
+     * Relays the commit position, the sender's health, and the streams whose sources it has just heard from.
+     *
+     * @param syncNanos the sender's {@link SyncMonitor#getSyncNanos}
+     * @param lagNanos the sender's {@link SyncMonitor#getLagNanos}
+     * @param silenceNanos the time since the sender's last message from the receiver
+     */
+    record Heartbeat(
+            LogPosition committed,
+            boolean historyComplete,
+            boolean diskFull,
+            long syncNanos,
+            long lagNanos,
+            long silenceNanos,
+            BitSet activeStreams)
             implements PeerMessage {
         @Override
         public void write(WireWriter writer) {
@@ -96,6 +115,9 @@ sealed interface PeerMessage {
             committed.write(writer);
             writer.writeBoolean(historyComplete);
             writer.writeBoolean(diskFull);
+            writer.writeVarLong(syncNanos);
+            writer.writeVarLong(lagNanos);
+            writer.writeVarLong(silenceNanos);
             StreamSets.write(writer, activeStreams);
         }
     }

@@ -65,11 +65,11 @@ public final class Primary {
         if (closed) {
             throw new IllegalStateException("term " + term + " has ended");
         }
-        replica.store.append(entry, decodedRows, originNanos);
+        replica.append(entry, decodedRows, originNanos);
         for (BackupLink backup : backups) {
             backup.replicate(replica.store.getLog().getLastIndex(), entry, originNanos);
         }
-        replica.store.getLog().sync(commitTask);
+        replica.syncLog(commitTask);
     }
 
     /** Completes when the present log is committed, or fails with UNAVAILABLE when the term ends first. */
@@ -82,13 +82,6 @@ public final class Primary {
             commitWaiters.add(new CommitWaiter(index, new CompletableFuture<>()));
         }
         return commitWaiters.getLast().future();
-    }
-
-    long getAcknowledgementDelayNanos(String member) {
-        return backups.stream()
-                .mapToLong(backup -> backup.getAcknowledgementDelayNanos(member))
-                .max()
-                .orElse(0);
     }
 
     /** Returns whether an entry of this term is committed. */

@@ -28,8 +28,9 @@ public final class Probes {
      *
      * @param entry the caller's entry, or null before the partition exists
      * @param promise if not {@link Term#NONE}, the node seals its copy: it durably refuses earlier terms
+     * @param testDisk whether a node that is no member runs its {@link DiskProbe} before it answers
      */
-    public record Request(PartitionId id, @Nullable PartitionEntry entry, Term promise) {}
+    public record Request(PartitionId id, @Nullable PartitionEntry entry, Term promise, boolean testDisk) {}
 
     /**
      * A response.
@@ -38,6 +39,7 @@ public final class Probes {
      * @param eligible false while the node may have forgotten a later epoch
      * @param hasPrimary whether the node is the primary or hears from one
      * @param hasDemand whether sources or an operator are waiting at the node
+     * @param diskStalled whether the syncs of a member have stopped while another's advance, or the disk test has failed
      */
     public record Status(
             @Nullable PartitionEntry entry,
@@ -47,9 +49,15 @@ public final class Probes {
             boolean eligible,
             boolean hasPrimary,
             boolean hasDemand,
-            boolean diskFull) {
+            boolean diskFull,
+            boolean diskStalled) {
         public static Status createWithoutCopy(@Nullable PartitionEntry entry, boolean diskFull) {
-            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false, diskFull);
+            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false, diskFull, false);
+        }
+
+        public Status withDiskStalled(boolean stalled) {
+            return new Status(
+                    entry, lastPosition, promisedTerm, trusted, eligible, hasPrimary, hasDemand, diskFull, stalled);
         }
     }
 

@@ -7,10 +7,12 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.ingest.PartitionView;
+import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.store.DiskSpace;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.batch.Batch;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.time.Timestamps;
@@ -55,12 +57,15 @@ final class Replica {
     /** Distinguishes this process from earlier ones, whose acknowledgements may have been lost with a disk. */
     final long incarnation;
 
+    final SyncMonitor syncMonitor = new SyncMonitor();
+
     private final EpochGuard epochGuard;
     private final SnapshotFile file;
     private Membership membership;
     private DiskSpace diskSpace = DiskSpace.AMPLE;
     private boolean trusted;
     private boolean surveyComplete;
+    private boolean logSyncMonitored;
     private long demandExpiryNanos = Long.MIN_VALUE;
 
     Replica(
@@ -154,6 +159,10 @@ final class Replica {
         return diskSpace == DiskSpace.FULL;
     }
 
+    boolean isDiskStalled() {
+        return syncMonitor.getLagNanos(endpoint.monotonicNanos()) >= SyncMonitor.STALL_NANOS;
+    }
+
     void measureDiskSpace() {
         diskSpace = DiskSpace.measure(endpoint.storage());
     }
@@ -185,12 +194,21 @@ final class Replica {
                 isEligible(),
                 hasPrimary,
                 hasDemand(),
-                isDiskFull());
+                isDiskFull(),
+                isDiskStalled());
     }
 
     /** Probes nodes, and learns the entries that they report. */
     CompletableFuture<Map<String, Probes.Status>> probeNodes(Collection<String> nodes, Term promise) {
-        Probes.Request request = new Probes.Request(getEntry().id(), getEntry(), promise);
+        return sendProbes(nodes, new Probes.Request(getEntry().id(), getEntry(), promise, false));
+    }
+
+    /** Like {@link #probeNodes}, but the nodes that are no members also test their disks. */
+    CompletableFuture<Map<String, Probes.Status>> probeCandidates(Collection<String> nodes) {
+        return sendProbes(nodes, new Probes.Request(getEntry().id(), getEntry(), Term.NONE, true));
+    }
+
+    private CompletableFuture<Map<String, Probes.Status>> sendProbes(Collection<String> nodes, Probes.Request request) {
         return Probes.probeNodes(endpoint.rpc(), nodes, request, Probes.TIMEOUT_NANOS)
                 .thenApply(statuses -> {
                     for (Probes.Status status : statuses.values()) {
@@ -217,7 +235,40 @@ final class Replica {
 
     /** Calls back when the membership, the log and a checkpoint are durable. */
     void flush(Runnable callback) {
-        file.write(Json.encode(membership), () -> store.flush(callback));
+        syncMonitor.recordSyncStart(endpoint.monotonicNanos());
+        file.write(
+                Json.encode(membership),
+                () -> store.flush(() -> {
+                    syncMonitor.recordSyncEnd(endpoint.monotonicNanos());
+                    callback.run();
+                }));
+    }
+
+    /** Appends an entry to the log. Call {@link #syncLog} afterwards. */
+    void append(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
+        store.append(entry, decodedRows, originNanos);
+        syncMonitor.recordWrite(entry.bytes().length);
+    }
+
+    /** Calls back when the log is durable. A callback that is already waiting runs once. */
+    void syncLog(Runnable callback) {
+        monitorLogSync();
+        store.getLog().sync(callback);
+    }
+
+    private void monitorLogSync() {
+        if (logSyncMonitored) {
+            return;
+        }
+        logSyncMonitored = true;
+        syncMonitor.recordSyncStart(endpoint.monotonicNanos());
+        store.getLog().sync(() -> {
+            logSyncMonitored = false;
+            if (store.getLog().getSyncedIndex() < store.getLog().getLastIndex()) {
+                monitorLogSync();
+            }
+            syncMonitor.recordSyncEnd(endpoint.monotonicNanos());
+        });
     }
 
     void close() {

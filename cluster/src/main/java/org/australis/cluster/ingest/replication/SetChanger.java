@@ -3,16 +3,15 @@ package org.australis.cluster.ingest.replication;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
-import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,14 +20,14 @@ import org.slf4j.LoggerFactory;
 final class SetChanger {
     private static final Logger LOG = LoggerFactory.getLogger(SetChanger.class);
     /** With the probe that follows, a member is replaced after 2 s without any answer. */
-    private static final long MAX_SILENCE_NANOS = 1400 * Timestamps.MILLISECOND;
+    static final long MAX_SILENCE_NANOS = 1400 * Timestamps.MILLISECOND;
 
     private static final long RETRY_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
     private static final long REPAIR_PERIOD_NANOS = 10 * Timestamps.SECOND;
 
     private final Replica replica;
     private final PeerGroup peers;
-    private final ToLongFunction<String> acknowledgementDelay;
+
     private final RecoveryDelay recoveryDelay = new RecoveryDelay();
     private boolean busy;
     private boolean closed;
@@ -36,17 +35,16 @@ final class SetChanger {
     private long nextAttemptNanos;
     private long nextRepairNanos;
 
-    SetChanger(Replica replica, PeerGroup peers, ToLongFunction<String> acknowledgementDelay) {
-        this.acknowledgementDelay = acknowledgementDelay;
+    SetChanger(Replica replica, PeerGroup peers) {
         this.replica = replica;
         this.peers = peers;
     }
 
-    /** For the primary: replaces silent, full or draining members, releases the predecessors, or restores the default set. */
+    /** For the primary: replaces failed or draining members, releases the predecessors, or restores the default set. */
     void maintainSet(boolean historyComplete) {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
-        if (entry.members().stream().anyMatch(member -> isSilent(member) || peers.isDiskFull(member))) {
+        if (entry.members().stream().anyMatch(member -> isSilent(member) || hasFailedDisk(member))) {
             proposeChange(entry.members());
             return;
         }
@@ -106,12 +104,9 @@ final class SetChanger {
         nodes.addAll(preferredNodes);
         nodes.addAll(planner.listCandidates(entry.id().region(), recoveryDelay.isSplit()));
         nodes.removeAll(excludedNodes);
-        runExclusively(replica.probeNodes(nodes, Term.NONE), statuses -> {
+        runExclusively(replica.probeCandidates(nodes), statuses -> {
             if (entry.equals(replica.getEntry())) {
-                List<String> available = nodes.stream()
-                        .filter(node -> isAvailable(node, statuses.get(node)))
-                        .toList();
-                submitChange(planner, available);
+                submitChange(planner, listAvailableNodes(nodes, statuses));
             }
         });
     }
@@ -189,20 +184,39 @@ final class SetChanger {
         return !busy && replica.endpoint.monotonicNanos() >= nextAttemptNanos;
     }
 
-    private boolean isAvailable(String node, Probes.@Nullable Status status) {
-        if (status != null && !node.equals(replica.endpoint.name())) {
-            return !status.diskFull();
+    /** Returns those of {@code nodes} that may be in the next set. None does if the disk of this node fails. */
+    private List<String> listAvailableNodes(Set<String> nodes, Map<String, Probes.Status> statuses) {
+        List<String> members = replica.getEntry().members();
+        List<String> available = new ArrayList<>(nodes);
+        available.removeIf(node -> !isAvailable(node, statuses.get(node)));
+        if (replica.isMember() && !available.containsAll(members)) {
+            // The set changes anyway, so a member that is about to stall leaves in the same epoch.
+            available.removeIf(node -> members.contains(node) && peers.getLagNanos(node) > MAX_SILENCE_NANOS);
         }
-        return node.equals(replica.endpoint.name())
-                || (replica.isMember()
-                        && replica.getEntry().members().contains(node)
-                        && !isSilent(node)
-                        && !peers.isDiskFull(node));
+        String self = replica.endpoint.name();
+        return nodes.contains(self) && !available.contains(self) ? List.of() : available;
     }
 
-    /** In a one-way split, a member's heartbeats still arrive although it acknowledges nothing. */
+    private boolean isAvailable(String node, Probes.@Nullable Status status) {
+        if (replica.isMember() && replica.getEntry().members().contains(node)) {
+            return (status != null || !isSilent(node)) && !hasFailedDisk(node);
+        }
+        return status != null && !status.diskFull() && !status.diskStalled();
+    }
+
     private boolean isSilent(String member) {
-        return Math.max(peers.getSilenceNanos(member), acknowledgementDelay.applyAsLong(member)) > MAX_SILENCE_NANOS;
+        return peers.getDisconnectionNanos(member) > MAX_SILENCE_NANOS;
+    }
+
+    /**
+     * Copying the history loads the disks, so until that is complete a stall is no reason for another set change. Only
+     * a disk that stays hung for a repair period per unfinished change counts as dead.
+     */
+    private boolean hasFailedDisk(String member) {
+        long maxLagNanos = Math.max(
+                SyncMonitor.STALL_NANOS,
+                REPAIR_PERIOD_NANOS * replica.getEntry().predecessors().size());
+        return peers.isDiskFull(member) || peers.getLagNanos(member) >= maxLagNanos;
     }
 
     private ReplicaSetPlanner createPlanner() {

@@ -249,7 +249,7 @@ public final class StreamCreator {
         return Probes.probeNodes(
                         endpoint.rpc(),
                         candidates,
-                        new Probes.Request(ids.getFirst(), null, Term.NONE),
+                        new Probes.Request(ids.getFirst(), null, Term.NONE, false),
                         PROBE_TIMEOUT_NANOS)
                 .thenApply(statuses -> ids.stream()
                         .map(id -> planner.planFirstEntry(id, statuses.keySet()))
