@@ -58,6 +58,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
 | [security](security.md) | Certificates for nodes, tokens for clients |
+| [released-data](released-data.md) | Testing that released data opens |
 | [session-layer](session-layer.md) | Session layer |
 | [simulation](simulation.md) | Whole-cluster simulation |
 | [soak](soak.md) | Driving the soak's violations down |

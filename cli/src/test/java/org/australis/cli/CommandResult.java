@@ -2,8 +2,11 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The outcome of a command that ran in this JVM. */
@@ -17,6 +20,16 @@ record CommandResult(int exitCode, String output, String errors) {
                 .setErr(new PrintWriter(errors))
                 .execute(texts);
         return new CommandResult(exitCode, output.toString(), errors.toString());
+    }
+
+    static CommandResult runWithInput(String text, Object... arguments) {
+        InputStream standardInput = System.in;
+        System.setIn(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+        try {
+            return runCommand(arguments);
+        } finally {
+            System.setIn(standardInput);
+        }
     }
 
     CommandResult assertSuccess() {

@@ -1,9 +1,6 @@
 package org.australis.cli;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -43,11 +40,7 @@ abstract class SingleNodeFixture {
 
     /** Starts a command in a JVM of its own. */
     static CommandProcess startCommand(Object... arguments) throws IOException {
-        return new CommandProcess(
-                directory,
-                Main.class,
-                Stream.concat(Arrays.stream(arguments), Stream.of("--cluster", directory))
-                        .toArray());
+        return new CommandProcess(directory, Main.class, appendClusterOption(arguments));
     }
 
     /** Waits until the record is stable up to {@code second}, and returns it. */
@@ -92,17 +85,15 @@ abstract class SingleNodeFixture {
     }
 
     static CommandResult runWithInput(String text, Object... arguments) {
-        InputStream standardInput = System.in;
-        System.setIn(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
-        try {
-            return runCommand(arguments);
-        } finally {
-            System.setIn(standardInput);
-        }
+        return CommandResult.runWithInput(text, appendClusterOption(arguments));
     }
 
     static CommandResult runCommand(Object... arguments) {
-        return CommandResult.runCommand(Stream.concat(Arrays.stream(arguments), Stream.of("--cluster", directory))
-                .toArray());
+        return CommandResult.runCommand(appendClusterOption(arguments));
+    }
+
+    private static Object[] appendClusterOption(Object... arguments) {
+        return Stream.concat(Arrays.stream(arguments), Stream.of("--cluster", directory))
+                .toArray();
     }
 }
