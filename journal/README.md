@@ -10,6 +10,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [baseline](baseline.md) | The baseline |
 | [calcite-front-end](calcite-front-end.md) | How much of Calcite to use |
 | [catalog-on-microraft](catalog-on-microraft.md) | The catalog on MicroRaft |
+| [catalog-voter-recovery](catalog-voter-recovery.md) | Recovery of a catalog voter without a timeout |
 | [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
 | [console](console.md) | The console and the cause of a wait |

@@ -83,6 +83,17 @@ final class NodesCommand {
         printProgress(name + " is removed. Stop its process, delete it from the inventory and run 'init --update'.");
     }
 
+    @Command(
+            name = "force-vote",
+            description = "Make a rebooted catalog voter vote without hearing from the silent voters."
+                    + " This can lose catalog changes if its disk is a restored backup.")
+    void forceVote(@Mixin ClientOptions cluster, @Parameters(paramLabel = "NODE") String name) {
+        try (AustralisClient client = cluster.connect("client")) {
+            String remainingWait = client.forceVote(name);
+            printProgress(remainingWait.isEmpty() ? name + " votes." : name + ": " + remainingWait);
+        }
+    }
+
     private static List<String> formatRow(NodeMethods.NodeDescription node) {
         boolean isDrained = node.state() == NodeMethods.NodeState.DRAINING
                 && node.replicas().isEmpty();

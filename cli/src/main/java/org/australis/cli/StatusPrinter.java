@@ -30,6 +30,9 @@ final class StatusPrinter {
 
     void printCluster(ClusterStatus status) {
         output.println("Catalog: " + (status.catalogAvailable() ? "available" : "no majority is reachable"));
+        status.nodes().stream()
+                .filter(node -> !node.catalogProblem().isEmpty())
+                .forEach(node -> output.println("  " + node.name() + ": " + node.catalogProblem()));
         output.println();
         TextTable.printTable(
                 output,

@@ -105,6 +105,11 @@ public final class AustralisClient implements AutoCloseable {
         loop.call(() -> admin.setNodeState(node, state));
     }
 
+    /** Makes a rebooted catalog voter vote without the silent voters. Returns what it still waits for, or empty. */
+    public String forceVote(String node) {
+        return loop.call(() -> admin.forceVote(node)).remainingWait();
+    }
+
     public TableDescription describeTable(String table) {
         return loop.call(() -> admin.describeTable(table));
     }

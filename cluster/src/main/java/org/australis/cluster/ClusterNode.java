@@ -54,14 +54,20 @@ public final class ClusterNode {
         if (voter != null) {
             voter.start();
         }
-        new NodeService(endpoint, catalog, () -> createReplicaReport(voter != null && voter.isVoting())).start();
+        new NodeService(endpoint, catalog, voter, () -> createReplicaReport(voter != null && voter.isVoting())).start();
         new TokenService(endpoint, catalog).start();
         catalog.start(this::listVotersByDistance);
         ingest.start();
         fragments.start();
         StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
         new AdminService(endpoint, catalog, streams).start();
-        StatusService status = new StatusService(endpoint, catalog, streams, fragments::listStatuses, heapUsedBytes);
+        StatusService status = new StatusService(
+                endpoint,
+                catalog,
+                streams,
+                fragments::listStatuses,
+                heapUsedBytes,
+                () -> voter == null ? "" : voter.describeWait());
         status.start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {

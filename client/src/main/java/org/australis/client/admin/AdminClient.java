@@ -106,6 +106,10 @@ public final class AdminClient {
         return callIdempotent(NodeMethods.SET_STATE, new NodeMethods.StateRequest(node, state));
     }
 
+    public CompletableFuture<NodeMethods.VoterResponse> forceVote(String node) {
+        return callIdempotent(NodeMethods.FORCE_VOTE, new NodeMethods.VoterRequest(node));
+    }
+
     /** Makes the next call try another node first, after an answer that was stale. */
     public void preferNextNode() {
         Collections.rotate(nodeNames, -1);

@@ -42,25 +42,33 @@ public final class StatusService {
     record ReportRequest(long queryId) {}
 
     record NodeReport(
-            boolean ready, long heapUsedBytes, boolean diskLow, boolean overloaded, List<FragmentStatus> fragments) {}
+            boolean ready,
+            long heapUsedBytes,
+            boolean diskLow,
+            boolean overloaded,
+            String catalogProblem,
+            List<FragmentStatus> fragments) {}
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StreamAdministration streams;
     private final Supplier<List<FragmentStatus>> localFragments;
     private final LongSupplier heapUsedBytes;
+    private final Supplier<String> catalogProblem;
 
     public StatusService(
             Endpoint endpoint,
             ReplicatedCatalog catalog,
             StreamAdministration streams,
             Supplier<List<FragmentStatus>> localFragments,
-            LongSupplier heapUsedBytes) {
+            LongSupplier heapUsedBytes,
+            Supplier<String> catalogProblem) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.streams = streams;
         this.localFragments = localFragments;
         this.heapUsedBytes = heapUsedBytes;
+        this.catalogProblem = catalogProblem;
     }
 
     public void start() {
@@ -95,6 +103,7 @@ public final class StatusService {
                 heapUsedBytes.getAsLong(),
                 DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
                 overloaded,
+                catalogProblem.get(),
                 localFragments.get().stream()
                         .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
                         .toList());
@@ -136,7 +145,7 @@ public final class StatusService {
                         .handle((report, error) -> {
                             if (error != null) {
                                 return new NodeStatus(
-                                        node.name(), node.region(), node.url(), false, false, 0, false, false);
+                                        node.name(), node.region(), node.url(), false, false, 0, false, false, "");
                             }
                             fragments.addAll(report.fragments());
                             return new NodeStatus(
@@ -147,7 +156,8 @@ public final class StatusService {
                                     report.ready(),
                                     report.heapUsedBytes(),
                                     report.diskLow(),
-                                    report.overloaded());
+                                    report.overloaded(),
+                                    report.catalogProblem());
                         }))
                 .toList());
         CompletableFuture<List<List<StreamStatus>>> streamsByTable = Futures.collectAll(tables.stream()

@@ -10,7 +10,7 @@ public final class CatalogProtocol {
     public static final RpcMethod<SubmitRequest, SubmitResponse> SUBMIT =
             new RpcMethod<>("catalog_submit", SubmitRequest.class, SubmitResponse.class);
 
-    /** Returns the leader's version. */
+    /** Returns the leader's version, once a majority has confirmed the leader. */
     public static final RpcMethod<VersionRequest, VersionResponse> GET_LEADER_VERSION =
             new RpcMethod<>("catalog_get_leader_version", VersionRequest.class, VersionResponse.class);
 

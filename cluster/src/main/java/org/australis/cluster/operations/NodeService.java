@@ -12,6 +12,7 @@ import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.CatalogState;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.catalog.raft.CatalogVoter;
 import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.NodeProbe;
@@ -41,12 +42,19 @@ public final class NodeService {
     private final Endpoint endpoint;
     private final ClusterConfig config;
     private final ReplicatedCatalog catalog;
+    private final @Nullable CatalogVoter voter;
     private final Supplier<ReplicaReport> reportSupplier;
 
-    public NodeService(Endpoint endpoint, ReplicatedCatalog catalog, Supplier<ReplicaReport> reportSupplier) {
+    /** {@code voter} is null unless this node is a catalog voter. */
+    public NodeService(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            @Nullable CatalogVoter voter,
+            Supplier<ReplicaReport> reportSupplier) {
         this.endpoint = endpoint;
         this.config = endpoint.config();
         this.catalog = catalog;
+        this.voter = voter;
         this.reportSupplier = reportSupplier;
     }
 
@@ -58,6 +66,19 @@ public final class NodeService {
         rpc.register(NodeMethods.CHECK_STOP, request -> checkStop(new TreeSet<>(request.nodes())));
         rpc.register(NodeMethods.SET_STATE, request -> setState(config.getNode(request.node()), request.state()));
         rpc.register(NodeMethods.LIST_NODES, _ -> synchronizeCatalog().thenApply(this::listNodes));
+        rpc.register(NodeMethods.FORCE_VOTE, this::forceVote);
+    }
+
+    private CompletableFuture<NodeMethods.VoterResponse> forceVote(NodeMethods.VoterRequest request) {
+        if (!config.catalogVoters().contains(request.node())) {
+            throw AustralisException.invalid(
+                    "node '" + request.node() + "' is not one of the catalog voters " + config.catalogVoters());
+        }
+        if (voter == null || !request.node().equals(endpoint.name())) {
+            return endpoint.rpc().call(request.node(), NodeMethods.FORCE_VOTE, request, NodeProbe.TIMEOUT_NANOS);
+        }
+        voter.forceVote();
+        return CompletableFuture.completedFuture(new NodeMethods.VoterResponse(voter.describeWait()));
     }
 
     private void applyCatalog(CatalogSnapshot snapshot) {

@@ -27,7 +27,11 @@ final class CatalogCluster {
     private final Map<Long, List<Counter>> contentsByVersion = new HashMap<>();
 
     CatalogCluster(long seed, int regionCount, int nodesPerRegion) {
-        ring = new RingCluster(seed, regionCount, nodesPerRegion);
+        this(new RingCluster(seed, regionCount, nodesPerRegion));
+    }
+
+    CatalogCluster(RingCluster ring) {
+        this.ring = ring;
         world = ring.world;
         voterNames = ring.config.catalogVoters();
     }
@@ -59,6 +63,11 @@ final class CatalogCluster {
                                 endpoint.region(), ring.config.getNode(voter).region())))
                 .toList());
         catalogs.put(endpoint.name(), catalog);
+    }
+
+    /** Lets the versions seen so far take other values, after a fault that loses commits. */
+    void forgetVersions() {
+        contentsByVersion.clear();
     }
 
     /** Submits a compare-and-set against the node's own copy. */

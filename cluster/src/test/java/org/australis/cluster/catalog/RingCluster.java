@@ -21,8 +21,16 @@ public final class RingCluster {
     public final ClusterConfig config;
 
     public RingCluster(long seed, int regionCount, int nodesPerRegion) {
+        this(seed, regionCount, nodesPerRegion, Integer.MAX_VALUE);
+    }
+
+    public RingCluster(long seed, int regionCount, int nodesPerRegion, int maxVoterCount) {
         world = new SimulatedWorld(seed);
-        config = createConfig(regionCount, nodesPerRegion);
+        ClusterConfig defaultConfig = createConfig(regionCount, nodesPerRegion);
+        config = new ClusterConfig(
+                defaultConfig.nodes(),
+                defaultConfig.catalogVoters().stream().limit(maxVoterCount).toList(),
+                Map.of());
         List<String> regions = config.listRegions();
         for (int first = 0; first < regionCount; first++) {
             for (int second = 0; second < first; second++) {

@@ -31,6 +31,7 @@ public record ClusterStatus(
      * @param ready whether it answered and has a copy of the catalog
      * @param diskLow whether it refuses some input for lack of disk space
      * @param overloaded whether live work was queued for over 200 ms
+     * @param catalogProblem why it does not count as a catalog voter or cannot update its copy, or empty
      */
     public record NodeStatus(
             String name,
@@ -40,7 +41,8 @@ public record ClusterStatus(
             boolean ready,
             long heapUsedBytes,
             boolean diskLow,
-            boolean overloaded) {}
+            boolean overloaded,
+            String catalogProblem) {}
 
     /** A stream. {@code state} is active, paused, closed or unknown. A pause or close abandons its holes. */
     public record StreamStatus(

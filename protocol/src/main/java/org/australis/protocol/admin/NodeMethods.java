@@ -15,6 +15,10 @@ public final class NodeMethods {
     public static final RpcMethod<StateRequest, NodeDescription> SET_STATE =
             new RpcMethod<>("set_node_state", StateRequest.class, NodeDescription.class, Permission.ADMIN);
 
+    /** Makes a catalog voter vote although it cannot verify that its disk is current. Idempotent. */
+    public static final RpcMethod<VoterRequest, VoterResponse> FORCE_VOTE =
+            new RpcMethod<>("force_vote", VoterRequest.class, VoterResponse.class, Permission.ADMIN);
+
     private NodeMethods() {}
 
     /** Whether a node may hold replicas. */
@@ -31,6 +35,12 @@ public final class NodeMethods {
 
     /** The reasons why the nodes must not be stopped now. It is safe to stop them if there is none. */
     public record StopCheck(List<String> reasons) {}
+
+    /** Names a catalog voter. */
+    public record VoterRequest(String node) {}
+
+    /** {@code remainingWait} is what the voter still waits for, or empty. */
+    public record VoterResponse(String remainingWait) {}
 
     /** Changes the state of one node. */
     public record StateRequest(String node, NodeState state) {}

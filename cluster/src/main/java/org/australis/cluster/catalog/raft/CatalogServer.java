@@ -131,9 +131,8 @@ final class CatalogServer {
     }
 
     private CompletableFuture<VersionResponse> getLeaderVersion(VersionRequest request) {
-        if (replica != null && replica.isCurrentLeader()) {
-            return CompletableFuture.completedFuture(
-                    new VersionResponse(replica.getStateMachine().getState().getVersion()));
+        if (replica != null && replica.isLeader()) {
+            return replica.readCurrentState().thenApply(state -> new VersionResponse(state.getVersion()));
         }
         if (request.forwarded() || publisher.getLeader().isEmpty()) {
             return CompletableFuture.failedFuture(new AustralisException(

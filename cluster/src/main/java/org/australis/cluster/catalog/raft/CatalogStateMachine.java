@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies transactions in log order. It remembers recent outcomes, so that a repeated request takes effect once. */
 final class CatalogStateMachine implements StateMachine {
+    static final byte[] EMPTY_OPERATION = new byte[0];
+
     private static final int MAX_OUTCOME_COUNT = 4096;
 
     private final Runnable changeListener;
@@ -75,7 +77,7 @@ final class CatalogStateMachine implements StateMachine {
 
     @Override
     public Object getNewTermOperation() {
-        return new byte[0];
+        return EMPTY_OPERATION;
     }
 
     private void applyTransaction(long requestId, Transaction transaction) {

@@ -17,30 +17,29 @@ import org.slf4j.LoggerFactory;
 /**
  * The life cycle of a voter. The first configured voter founds the group, and only when every configured voter reports
  * that it has none. So a voter with an empty disk never founds a second group or votes under a lost identity: it learns
- * the founders from a peer, finds that it is not one of them, and waits for the leader to add it as a learner.
+ * the founders from a peer, finds that it is not one of them, and waits for the leader to add it as a learner. A
+ * voter that finds an identity on its disk runs Raft as far as {@link VoterRecovery} permits.
  */
 public final class CatalogVoter {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogVoter.class);
     private static final long TICK_PERIOD_NANOS = Timestamps.SECOND;
 
-    /** How long a restarted voter waits for a silent peer, which might know that its disk has been rolled back. */
-    private static final long PEER_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
-
     private final Endpoint endpoint;
     private final DurableRaftStore store;
     private final VoterNetwork network;
     private final CatalogServer server;
-    private final RollbackDetector rollbackDetector;
-    private final long peerDeadlineNanos;
+    private final VoterRecovery recovery;
+    private final RecoveryBarriers barriers = new RecoveryBarriers(this::broadcastHello);
     private @Nullable RaftReplica replica;
 
     public CatalogVoter(Endpoint endpoint) {
         this.endpoint = endpoint;
-        this.store = new DurableRaftStore(endpoint.storage(), createId(endpoint));
-        this.rollbackDetector = new RollbackDetector(endpoint.environment().bootMemory());
+        VoterId freshId = createId(endpoint);
+        this.store = new DurableRaftStore(endpoint.storage(), freshId);
+        this.recovery =
+                new VoterRecovery(endpoint.environment(), store, store.getId().equals(freshId));
         this.network = new VoterNetwork(endpoint, new NetworkListener());
         this.server = new CatalogServer(endpoint, store);
-        this.peerDeadlineNanos = endpoint.monotonicNanos() + PEER_TIMEOUT_NANOS;
     }
 
     public void start() {
@@ -52,7 +51,46 @@ public final class CatalogVoter {
 
     /** Returns whether this node counts in the quorum, as opposed to waiting for a group or catching up. */
     public boolean isVoting() {
-        return replica != null && store.isVoting();
+        return replica != null && store.isVoting() && recovery.getState() == VoterRecovery.State.RECOVERED;
+    }
+
+    /** Returns what this voter waits for before it counts in the quorum, or empty. */
+    public String describeWait() {
+        String silentPeers = String.join(", ", network.listSilentPeers());
+        if (store.getFounders().isEmpty()) {
+            return "the voter waits for " + (silentPeers.isEmpty() ? "the first voter" : silentPeers)
+                    + " to found the catalog";
+        }
+        String alternatives = ", for a catalog leader, or for 'australis nodes force-vote " + endpoint.name() + "'";
+        return switch (recovery.getState()) {
+            case WAITING_FOR_FLOOR ->
+                "the voter cannot verify that its disk is current, and waits for " + silentPeers + alternatives;
+            case CATCHING_UP ->
+                "the voter lacks log entries up to index "
+                        + recovery.getFloor().position().index()
+                        + (silentPeers.isEmpty() ? "" : ", and waits for " + silentPeers + alternatives);
+            case RECOVERED -> {
+                if (replica == null) {
+                    yield "the voter cannot write its log";
+                }
+                yield store.isVoting() ? "" : "the voter has a new identity, and waits for a catalog leader to add it";
+            }
+        };
+    }
+
+    /**
+     * Ends the recovery with the hellos of the voters that answer. That loses a committed entry if only silent voters
+     * still hold it. Has no effect on a voter that has recovered.
+     */
+    public void forceVote() {
+        if (!store.getFounders().isEmpty() && recovery.updateFloor(network.listHellos(), true)) {
+            LOG.warn(
+                    "an operator has made voter {} vote without hearing from {}",
+                    store.getId(),
+                    network.listSilentPeers());
+            stopReplica();
+            startReplicaIfReady();
+        }
     }
 
     public boolean isLeader() {
@@ -81,19 +119,7 @@ public final class CatalogVoter {
     }
 
     private void startReplicaIfReady() {
-        boolean isRolledBack = rollbackDetector.isRolledBack(store);
-        if (replica != null
-                || (!network.isEveryPeerConnected()
-                        && (isRolledBack || endpoint.monotonicNanos() < peerDeadlineNanos))) {
-            return;
-        }
         try {
-            // If no peer is ahead, the whole group has been restored from one backup.
-            if (isRolledBack
-                    && network.listHellos().stream()
-                            .anyMatch(hello -> store.getProgress().isBehind(hello.progress()))) {
-                resetIdentity("its disk is older than what it has sent since the machine booted");
-            }
             if (store.getFounders().isEmpty()) {
                 List<RaftEndpoint> founders = findFounders();
                 if (founders.isEmpty()) {
@@ -101,12 +127,20 @@ public final class CatalogVoter {
                 }
                 store.setFounders(founders);
             }
+            if (recovery.updateFloor(
+                    network.listHellos(), network.listSilentPeers().isEmpty())) {
+                stopReplica();
+            }
+            if (replica != null || recovery.getState() == VoterRecovery.State.WAITING_FOR_FLOOR) {
+                return;
+            }
             store.writeBase();
+            store.spendVote(recovery.getFloor().term());
         } catch (UncheckedIOException exception) {
             LOG.warn("voter {} cannot write its state: {}", store.getId(), exception.getMessage());
             return;
         }
-        replica = new RaftReplica(endpoint, store, network, server::schedulePublication);
+        replica = new RaftReplica(endpoint, store, recovery, network, server::schedulePublication);
         server.setReplica(replica);
         broadcastHello();
     }
@@ -121,7 +155,7 @@ public final class CatalogVoter {
             founders.add(hello.id());
         }
         boolean firstVoter = endpoint.config().catalogVoters().getFirst().equals(endpoint.name());
-        return firstVoter && network.isEveryPeerConnected() ? founders : List.of();
+        return firstVoter && network.listSilentPeers().isEmpty() ? founders : List.of();
     }
 
     private void stopReplica() {
@@ -129,12 +163,14 @@ public final class CatalogVoter {
             replica.close();
             replica = null;
             server.setReplica(null);
+            barriers.clearRequests();
         }
     }
 
     private void resetIdentity(String cause) {
         LOG.warn("voter {} rejoins the catalog as a learner because {}", store.getId(), cause);
         stopReplica();
+        recovery.recordNewIdentity();
         store.resetIdentity(createId(endpoint));
     }
 
@@ -144,18 +180,15 @@ public final class CatalogVoter {
                 store.getId(),
                 store.getFounders(),
                 store.isVoting(),
-                store.getProgress(),
+                store.getVoteFloor(),
+                recovery.getBarrierRequestId(),
+                barriers.listBarriers(),
                 members == null ? 0 : members.getLogIndex(),
                 members == null ? store.getFounders() : List.copyOf(members.getMembers()));
-        store.runWhenDurable(() -> network.broadcastHello(hello));
+        recovery.sendWhenDurable(() -> network.broadcastHello(hello));
     }
 
     private final class NetworkListener implements VoterNetwork.Listener {
-        @Override
-        public void beforeSending(RaftMessage message) {
-            rollbackDetector.recordSentMessage(message);
-        }
-
         @Override
         public void onPeerConnected() {
             broadcastHello();
@@ -170,6 +203,9 @@ public final class CatalogVoter {
                 resetIdentity("the group has replaced this identity");
             }
             startReplicaIfReady();
+            if (replica != null && replica.isLeader() && hello.founders().equals(store.getFounders())) {
+                barriers.handleHello(replica.getNode(), hello);
+            }
         }
 
         @Override

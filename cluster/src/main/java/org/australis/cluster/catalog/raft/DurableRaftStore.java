@@ -81,6 +81,26 @@ final class DurableRaftStore implements RaftStore {
         return new RaftProgress(term, entriesByIndex.isEmpty() ? snapshotIndex : entriesByIndex.lastKey());
     }
 
+    /** Returns the current term and the end of the log. */
+    VoteFloor getVoteFloor() {
+        if (!entriesByIndex.isEmpty()) {
+            LogEntry lastEntry = entriesByIndex.lastEntry().getValue();
+            return new VoteFloor(term, new RaftLogPosition(lastEntry.getTerm(), lastEntry.getIndex()));
+        }
+        return new VoteFloor(
+                term,
+                snapshot == null
+                        ? RaftLogPosition.INITIAL
+                        : new RaftLogPosition(snapshot.getTerm(), snapshot.getIndex()));
+    }
+
+    /** Enters {@code minTerm} unless the term is later, and votes for itself, so that it grants no vote in that term. */
+    void spendVote(int minTerm) {
+        term = Math.max(term, minTerm);
+        votedFor = id;
+        appendRecord(RecordType.METADATA, this::writeMetadata);
+    }
+
     void runWhenDurable(Runnable effect) {
         log.runWhenDurable(effect);
     }

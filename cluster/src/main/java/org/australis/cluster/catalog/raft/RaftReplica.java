@@ -1,14 +1,20 @@
 package org.australis.cluster.catalog.raft;
 
+import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
+import io.microraft.impl.statemachine.NoOp;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.australis.cluster.catalog.CatalogState;
+import org.australis.core.AustralisException;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +39,7 @@ final class RaftReplica implements Transport {
 
     private final Endpoint endpoint;
     private final DurableRaftStore store;
+    private final VoterRecovery recovery;
     private final VoterNetwork network;
     private final Runnable changeListener;
     private final RaftExecutor executor;
@@ -43,9 +50,15 @@ final class RaftReplica implements Transport {
     private boolean failed;
 
     /** {@code changeListener} runs when the state or the leader may have changed. */
-    RaftReplica(Endpoint endpoint, DurableRaftStore store, VoterNetwork network, Runnable changeListener) {
+    RaftReplica(
+            Endpoint endpoint,
+            DurableRaftStore store,
+            VoterRecovery recovery,
+            VoterNetwork network,
+            Runnable changeListener) {
         this.endpoint = endpoint;
         this.store = store;
+        this.recovery = recovery;
         this.network = network;
         this.changeListener = changeListener;
         this.executor = new RaftExecutor(endpoint.environment());
@@ -87,12 +100,32 @@ final class RaftReplica implements Transport {
         return isLeader() && lastCommitTerm == node.getTerm().getTerm();
     }
 
+    /**
+     * Completes with a state that includes every commit before the call. A majority must acknowledge a later heartbeat,
+     * so it fails with UNAVAILABLE on a follower and on a deposed leader.
+     */
+    CompletableFuture<CatalogState> readCurrentState() {
+        return node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
+                .handle((_, error) -> {
+                    if (error != null) {
+                        throw new AustralisException(
+                                AustralisException.Code.UNAVAILABLE,
+                                "no majority has confirmed voter " + endpoint.name() + " as the catalog leader",
+                                error);
+                    }
+                    return stateMachine.getState();
+                });
+    }
+
     /** Returns whether MicroRaft has stopped because a write failed. */
     boolean hasFailed() {
         return failed;
     }
 
     void receiveMessage(RaftMessage message, long senderLastIndex) {
+        if (!recovery.isPermitted(message)) {
+            return;
+        }
         if (message instanceof AppendEntriesFailureResponse failure && isLeader()) {
             skipAbsentEntries(failure, senderLastIndex);
         } else if (message instanceof PreVoteResponse response
@@ -116,7 +149,8 @@ final class RaftReplica implements Transport {
         }
         electionFilter.recordSentMessage((VoterId) target, message, endpoint.monotonicNanos());
         long lastIndex = store.getProgress().lastIndex();
-        store.runWhenDurable(() -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, message, lastIndex));
+        recovery.sendWhenDurable(
+                () -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, message, lastIndex));
     }
 
     @Override

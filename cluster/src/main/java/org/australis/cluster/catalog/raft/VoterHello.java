@@ -10,13 +10,18 @@ import org.australis.core.wire.WireWriter;
  *
  * @param founders the initial members of the sender's group, or none
  * @param voting false while the sender is a learner or has no group
+ * @param voteFloor the sender's term and the end of its log
+ * @param barrierRequestId not 0 if the sender asks the leader for a barrier
+ * @param barriers the barriers that the sender has committed
  * @param members the committed members that the sender knows, as of the log index {@code membersIndex}
  */
 record VoterHello(
         VoterId id,
         List<RaftEndpoint> founders,
         boolean voting,
-        RaftProgress progress,
+        VoteFloor voteFloor,
+        long barrierRequestId,
+        List<RecoveryBarriers.Barrier> barriers,
         long membersIndex,
         List<RaftEndpoint> members) {
     static VoterHello read(WireReader reader) {
@@ -24,7 +29,9 @@ record VoterHello(
                 VoterId.read(reader),
                 VoterId.readList(reader),
                 reader.readBoolean(),
-                RaftProgress.read(reader),
+                VoteFloor.read(reader),
+                reader.readLong(),
+                reader.readList(RecoveryBarriers.Barrier::read),
                 reader.readVarLong(),
                 VoterId.readList(reader));
     }
@@ -33,7 +40,9 @@ record VoterHello(
         VoterId.write(writer, id);
         VoterId.writeList(writer, founders);
         writer.writeBoolean(voting);
-        progress.write(writer);
+        voteFloor.write(writer);
+        writer.writeLong(barrierRequestId);
+        writer.writeList(barriers, RecoveryBarriers.Barrier::write);
         writer.writeVarLong(membersIndex);
         VoterId.writeList(writer, members);
     }

@@ -2,9 +2,10 @@ package org.australis.cluster.catalog.raft;
 
 import io.microraft.model.message.RaftMessage;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
@@ -12,15 +13,15 @@ import org.australis.protocol.session.Service;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.australis.protocol.session.TrafficClass;
-import org.jspecify.annotations.Nullable;
 
-/** The sessions between voters. Each voter sends on the sessions that it opens, and receives on those it accepts. */
+/**
+ * The sessions between voters. A voter sends Raft messages on the sessions that it opens, and hellos on those that it
+ * accepts. So one that starts hears from its peers at once, before they have noticed that their connections are stale.
+ */
 final class VoterNetwork {
     /** Receives the events of all sessions. */
     interface Listener {
         void onPeerConnected();
-
-        void beforeSending(RaftMessage message);
 
         /** {@code observedProgress} is what the peer has seen the identities of this node prove. */
         void onHello(VoterHello hello, Map<VoterId, RaftProgress> observedProgress);
@@ -32,7 +33,8 @@ final class VoterNetwork {
     private final Endpoint endpoint;
     private final Listener listener;
     private final Map<String, Session> outgoingSessions = new TreeMap<>();
-    private final Map<String, Receiver> receivers = new TreeMap<>();
+    private final Set<Session> acceptedSessions = new LinkedHashSet<>();
+    private final Map<String, VoterHello> hellosByPeer = new TreeMap<>();
     private final Map<VoterId, RaftProgress> progressByPeer = new LinkedHashMap<>();
 
     VoterNetwork(Endpoint endpoint, Listener listener) {
@@ -41,33 +43,34 @@ final class VoterNetwork {
     }
 
     void start() {
-        endpoint.messenger().listen(Service.RAFT, session -> new Receiver());
+        endpoint.messenger().listen(Service.RAFT, RaftReceiver::new);
         for (String voter : endpoint.config().catalogVoters()) {
             if (!voter.equals(endpoint.name())) {
                 outgoingSessions.put(
-                        voter, endpoint.messenger().connect(voter, Service.RAFT, TrafficClass.CONTROL, new Sender()));
+                        voter,
+                        endpoint.messenger().connect(voter, Service.RAFT, TrafficClass.CONTROL, new HelloReceiver()));
             }
         }
     }
 
     /** Returns the last hello of each peer that is connected, in the order of their names. */
     List<VoterHello> listHellos() {
-        return receivers.values().stream()
-                .map(receiver -> Objects.requireNonNull(receiver.hello))
+        return List.copyOf(hellosByPeer.values());
+    }
+
+    /** Returns the other voters from which there is no hello on an open session. */
+    List<String> listSilentPeers() {
+        return endpoint.config().catalogVoters().stream()
+                .filter(voter -> !voter.equals(endpoint.name()) && !hellosByPeer.containsKey(voter))
                 .toList();
     }
 
-    boolean isEveryPeerConnected() {
-        return receivers.keySet().containsAll(outgoingSessions.keySet());
-    }
-
     void broadcastHello(VoterHello hello) {
-        outgoingSessions.forEach((peer, session) -> session.send(writer -> {
-            writer.writeBoolean(true);
+        acceptedSessions.forEach(session -> session.send(writer -> {
             hello.write(writer);
             writer.writeList(
                     progressByPeer.entrySet().stream()
-                            .filter(entry -> entry.getKey().node().equals(peer))
+                            .filter(entry -> entry.getKey().node().equals(session.getPeerName()))
                             .toList(),
                     (entryWriter, entry) -> {
                         VoterId.write(entryWriter, entry.getKey());
@@ -80,9 +83,7 @@ final class VoterNetwork {
     void sendRaftMessage(long catalogId, VoterId target, RaftMessage message, long lastIndex) {
         Session session = outgoingSessions.get(target.node());
         if (session != null && session.isWritable()) {
-            listener.beforeSending(message);
             session.send(writer -> {
-                writer.writeBoolean(false);
                 writer.writeLong(catalogId);
                 VoterId.write(writer, target);
                 RaftMessageCodec.write(writer, message);
@@ -91,32 +92,31 @@ final class VoterNetwork {
         }
     }
 
-    private final class Sender implements SessionHandler {
+    private final class HelloReceiver implements SessionHandler {
         @Override
-        public void onOpen(Session session) {
+        public void onMessage(Session session, WireReader reader) {
+            VoterHello hello = VoterHello.read(reader);
+            Map<VoterId, RaftProgress> observedProgress = new LinkedHashMap<>();
+            reader.readList(entryReader -> Map.entry(VoterId.read(entryReader), RaftProgress.read(entryReader)))
+                    .forEach(entry -> observedProgress.put(entry.getKey(), entry.getValue()));
+            hellosByPeer.put(session.getPeerName(), hello);
+            listener.onHello(hello, observedProgress);
+        }
+
+        @Override
+        public void onClose(Session session) {
+            hellosByPeer.remove(session.getPeerName());
+        }
+    }
+
+    private final class RaftReceiver implements SessionHandler {
+        RaftReceiver(Session session) {
+            acceptedSessions.add(session);
             listener.onPeerConnected();
         }
 
         @Override
-        public void onMessage(Session session, WireReader message) {
-            throw message.createError("unexpected message on an outgoing Raft session");
-        }
-    }
-
-    private final class Receiver implements SessionHandler {
-        private @Nullable VoterHello hello;
-
-        @Override
         public void onMessage(Session session, WireReader reader) {
-            if (reader.readBoolean()) {
-                hello = VoterHello.read(reader);
-                Map<VoterId, RaftProgress> observedProgress = new LinkedHashMap<>();
-                reader.readList(entryReader -> Map.entry(VoterId.read(entryReader), RaftProgress.read(entryReader)))
-                        .forEach(entry -> observedProgress.put(entry.getKey(), entry.getValue()));
-                receivers.put(session.getPeerName(), this);
-                listener.onHello(hello, observedProgress);
-                return;
-            }
             long catalogId = reader.readLong();
             VoterId target = VoterId.read(reader);
             RaftMessage message = RaftMessageCodec.read(reader);
@@ -129,7 +129,7 @@ final class VoterNetwork {
 
         @Override
         public void onClose(Session session) {
-            receivers.remove(session.getPeerName(), this);
+            acceptedSessions.remove(session);
         }
     }
 }

@@ -24,7 +24,7 @@ final class VoterReplacement {
         for (VoterHello hello : hellos) {
             if (members.getMembers().contains(hello.id())
                     && !members.getVotingMembers().contains(hello.id())
-                    && hello.progress().lastIndex() >= members.getLogIndex()) {
+                    && hello.voteFloor().position().index() >= members.getLogIndex()) {
                 changeMembership(leader, hello.id(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
                 return;
             }
