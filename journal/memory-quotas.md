@@ -29,6 +29,8 @@ A counting query beside them is exact in each case.
 | React to the heap's occupancy | It includes garbage until a full collection, and does not say which query to stop. |
 | Sum the estimates of the stable lanes | Chosen. It is a few lines, and deterministic. |
 
+Later changes are in [chunked-output](chunked-output.md) and [failed-queries](failed-queries.md).
+
 ## Not done
 
 Operators do not spill. The sum omits scans and what tentative lanes do not share with the stable lane. A stopped replica

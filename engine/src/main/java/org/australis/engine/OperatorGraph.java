@@ -11,8 +11,10 @@ import org.australis.engine.operator.Operator;
  *
  * @param vertices in topological order, which is also the order of their state in a checkpoint
  * @param consumersByPort the consumers of each input port of the fragment
+ * @param safeStepDuration the result of {@link OutputExpansion#findSafeStepDuration}
  */
-record OperatorGraph(List<Vertex> vertices, List<List<Edge>> consumersByPort, long memoryQuotaBytes)
+record OperatorGraph(
+        List<Vertex> vertices, List<List<Edge>> consumersByPort, long memoryQuotaBytes, long safeStepDuration)
         implements PipelineFactory {
     record Vertex(Supplier<Operator> factory, List<Edge> consumers) {}
 

@@ -1,9 +1,9 @@
 package org.australis.engine;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -20,18 +20,39 @@ final class OperatorPipeline implements Pipeline {
 
     private static final int COLUMN_OVERHEAD_BYTES = 48;
 
+    /** Bounds what a step holds, encodes and sends at once. */
+    private static final long MAX_CHUNK_BYTES = 4 << 20;
+
+    /** Abandons an attempt of {@link #runStep}. */
+    private static final class StepOverflow extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+
+        StepOverflow() {
+            super(null, null, false, false);
+        }
+    }
+
     private final OperatorGraph graph;
-    private final Operator[] operators;
+    private final long chunkBytes;
+    private Operator[] operators;
     private final List<Consumer<Batch>> outputs = new ArrayList<>();
     private final List<Batch> pendingOutput = new ArrayList<>();
     private long pendingOutputBytes;
     private long lastBoundary;
     private boolean hasAcceptedRows;
+    /** Whether the running step can be repeated with an earlier boundary. */
+    private boolean isStepDivisible;
 
     OperatorPipeline(OperatorGraph graph, Operator[] operators, long lastBoundary) {
         this.graph = graph;
         this.operators = operators;
         this.lastBoundary = lastBoundary;
+        chunkBytes = Math.min(MAX_CHUNK_BYTES, graph.memoryQuotaBytes() / 8);
+        connectOperators();
+    }
+
+    private void connectOperators() {
+        outputs.clear();
         for (OperatorGraph.Vertex vertex : graph.vertices()) {
             outputs.add(createOutput(vertex.consumers()));
         }
@@ -89,11 +110,60 @@ final class OperatorPipeline implements Pipeline {
         }
         checkMemoryQuota();
         Batch output = Batch.concatenate(pendingOutput);
+        discardPendingOutput();
+        lastBoundary = boundary;
+        return output;
+    }
+
+    /** A step that can overflow runs beside a fork of the state, from which it is repeated with an earlier boundary. */
+    @Override
+    public Chunk runStep(List<PortBatch> input, long from, long limit) {
+        long inputBytes = 0;
+        for (PortBatch batch : input) {
+            inputBytes += batch.rows().estimateBytes();
+        }
+        boolean canOverflow = inputBytes > chunkBytes || Timestamps.add(from, graph.safeStepDuration()) < limit;
+        for (long boundary = limit; ; ) {
+            isStepDivisible = canOverflow && boundary > from + 1;
+            Operator[] backup = isStepDivisible ? forkOperators() : operators;
+            try {
+                for (PortBatch batch : input) {
+                    accept(
+                            batch.port(),
+                            boundary == limit ? batch.rows() : batch.rows().slice(from, boundary));
+                }
+                return new Chunk(boundary, advance(boundary));
+            } catch (StepOverflow _) {
+                boundary = Math.max(from + 1, findMedianTime(input, from, boundary));
+                operators = backup;
+                connectOperators();
+                discardPendingOutput();
+            } finally {
+                isStepDivisible = false;
+            }
+        }
+    }
+
+    /** Returns the median result time of the pending output, or else of the input before {@code boundary}. */
+    private long findMedianTime(List<PortBatch> input, long from, long boundary) {
+        long[] times = (pendingOutput.isEmpty() ? input.stream().map(PortBatch::rows) : pendingOutput.stream())
+                .flatMapToLong(batch -> Arrays.stream(batch.times(), 0, batch.rowCount()))
+                .filter(time -> time < boundary)
+                .sorted()
+                .toArray();
+        return times.length > 0 ? times[times.length / 2] : (from >> 1) + (boundary >> 1);
+    }
+
+    private void discardPendingOutput() {
         pendingOutput.clear();
         pendingOutputBytes = 0;
-        lastBoundary = boundary;
         hasAcceptedRows = false;
-        return output;
+    }
+
+    private Operator[] forkOperators() {
+        Operator[] forks = new Operator[operators.length];
+        Arrays.setAll(forks, index -> operators[index].fork());
+        return forks;
     }
 
     /** The quota is checked after each batch on each edge, so an operator with unbounded output is stopped early. */
@@ -115,7 +185,11 @@ final class OperatorPipeline implements Pipeline {
 
     private void checkMemoryQuota() {
         long stateBytes = estimateStateBytes();
-        if (stateBytes + pendingOutputBytes > graph.memoryQuotaBytes()) {
+        boolean exceedsQuota = stateBytes + pendingOutputBytes > graph.memoryQuotaBytes();
+        if (isStepDivisible && (exceedsQuota || pendingOutputBytes > chunkBytes)) {
+            throw new StepOverflow();
+        }
+        if (exceedsQuota) {
             pendingOutput.clear();
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
@@ -128,8 +202,7 @@ final class OperatorPipeline implements Pipeline {
     @Override
     public Pipeline fork() {
         checkAtBoundary("fork");
-        return new OperatorPipeline(
-                graph, Stream.of(operators).map(Operator::fork).toArray(Operator[]::new), lastBoundary);
+        return new OperatorPipeline(graph, forkOperators(), lastBoundary);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.australis.engine;
 
+import java.util.List;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.WireWriter;
 
@@ -19,6 +20,19 @@ public interface Pipeline {
      *     pending output exceeds the memory quota; the pipeline is then unusable
      */
     Batch advance(long boundary);
+
+    /** The output of {@link #runStep}: all rows with a result time from the step's start up to {@code boundary}. */
+    record Chunk(long boundary, Batch rows) {}
+
+    /**
+     * Accepts {@code input} and advances to {@code limit} or, if that would give more than a few MiB of output or exceed the
+     * memory quota, to an earlier boundary. Input from that boundary on is not consumed, and must be passed again.
+     *
+     * @param input all rows with a result time in {@code [from, limit)}
+     * @param from no input or output precedes it
+     * @throws org.australis.core.AustralisException as {@link #advance}. The output of one timestamp is never divided.
+     */
+    Chunk runStep(List<PortBatch> input, long from, long limit);
 
     /** Returns an independent copy. Call it only between {@link #advance} and the next {@link #accept}. */
     Pipeline fork();

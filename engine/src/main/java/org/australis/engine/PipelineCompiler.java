@@ -48,7 +48,11 @@ public final class PipelineCompiler {
         PipelineCompiler compiler = new PipelineCompiler(options);
         compiler.markRetainedNodes(root, true);
         compiler.compileNode(root).add(OperatorGraph.Edge.OUTPUT);
-        return new OperatorGraph(compiler.vertices, compiler.consumersByPort, options.memoryQuotaBytes());
+        return new OperatorGraph(
+                compiler.vertices,
+                compiler.consumersByPort,
+                options.memoryQuotaBytes(),
+                OutputExpansion.findSafeStepDuration(root));
     }
 
     private void markRetainedNodes(PlanNode node, boolean isOutputRetained) {
