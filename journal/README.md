@@ -11,6 +11,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [calcite-front-end](calcite-front-end.md) | How much of Calcite to use |
 | [catalog-on-microraft](catalog-on-microraft.md) | The catalog on MicroRaft |
 | [catalog-voter-recovery](catalog-voter-recovery.md) | Recovery of a catalog voter without a timeout |
+| [chunked-output](chunked-output.md) | A step that emits too much is repeated with an earlier boundary |
 | [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
 | [console](console.md) | The console and the cause of a wait |
@@ -20,6 +21,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [event-loop](event-loop.md) | The event loop |
 | [exact-sums](exact-sums.md) | Exact sums |
 | [expression-code-generation](expression-code-generation.md) | Expression code generation |
+| [failed-queries](failed-queries.md) | Failed replicas, lost state, and continuing without a gap |
 | [file-input](file-input.md) | File input |
 | [freshness-check](freshness-check.md) | Checking freshness |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
@@ -61,11 +63,13 @@ One file per design decision: the problem, the options, the measurements and wha
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [released-data](released-data.md) | Testing that released data opens |
 | [session-layer](session-layer.md) | Session layer |
+| [silent-sources](silent-sources.md) | Connected sources that send nothing |
 | [simulation](simulation.md) | Whole-cluster simulation |
 | [soak](soak.md) | Driving the soak's violations down |
 | [source-spool](source-spool.md) | A source that survives its own crash |
 | [spool-quota](spool-quota.md) | How much a blocked replica spools |
 | [stable-and-tentative-lanes](stable-and-tentative-lanes.md) | Correcting without going silent |
+| [stable-label](stable-label.md) | The lane decides what is stable |
 | [temporal-join](temporal-join.md) | Temporal join |
 | [ten-minute-split](ten-minute-split.md) | The first ten-minute split on 300 nodes |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |

@@ -41,20 +41,7 @@ class MemoryQuotaTest {
 
     @Test
     void queriesCompleteOrFailAloneAndTheNodeSurvives() throws IOException {
-        runCommand(
-                        "cluster",
-                        "up",
-                        "--regions",
-                        1,
-                        "--nodes-per-region",
-                        1,
-                        "--wan",
-                        "off",
-                        "--heap",
-                        "256m",
-                        "--cluster",
-                        directory)
-                .assertSuccess();
+        startNode();
         try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01")) {
             // Without this, the calls below would wait for the node to return.
             ProcessHandle node =
@@ -80,6 +67,46 @@ class MemoryQuotaTest {
                     10_000);
             assertThat(completedCount).isStrictlyBetween(0, QUERY_COUNT);
         }
+    }
+
+    /** The burst has the size of the peak in the MeerTRAP sample. Its 891,780 pairs take twice the quota. */
+    @Test
+    void burstOfBeamPairsCompletes() throws IOException {
+        startNode();
+        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01")) {
+            client.executeSql("""
+                    CREATE TABLE hits (ts TIMESTAMP(6) NOT NULL, beam INT, dm DOUBLE, snr DOUBLE) WITH (time_column = 'ts');
+                    CREATE STREAM 's' INTO hits WITH (region = 'r01');
+                    CREATE QUERY pairs WITH (replicas = 1) AS
+                      SELECT a.ts, a.beam, a.dm, a.snr, b.ts AS ts2, b.beam AS beam2, b.dm AS dm2, b.snr AS snr2
+                      FROM hits a JOIN hits b ON a.beam < b.beam
+                        AND b.ts BETWEEN a.ts - INTERVAL '0.01' SECOND AND a.ts + INTERVAL '0.01' SECOND""");
+            try (Source source = client.openSource("hits")) {
+                StreamWriter writer = source.openStream("s");
+                for (int beam = 0; beam < 1336; beam++) {
+                    writer.appendRow(Instant.ofEpochMilli(beam / 134), beam, beam * 0.1, beam * 0.01);
+                }
+                writer.closeStream().join();
+            }
+            assertThat(readRecord(client, "pairs").rowCount()).isEqualTo(1336 * 1335 / 2);
+        }
+    }
+
+    private void startNode() {
+        runCommand(
+                        "cluster",
+                        "up",
+                        "--regions",
+                        1,
+                        "--nodes-per-region",
+                        1,
+                        "--wan",
+                        "off",
+                        "--heap",
+                        "256m",
+                        "--cluster",
+                        directory)
+                .assertSuccess();
     }
 
     /** Runs copies of {@code select} beside a query that must count every row, and returns how many copies completed. */

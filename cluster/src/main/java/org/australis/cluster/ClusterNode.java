@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.australis.cluster.admin.AdminService;
+import org.australis.cluster.admin.QueryRecoverer;
 import org.australis.cluster.admin.StatusService;
 import org.australis.cluster.admin.VersionCleaner;
 import org.australis.cluster.catalog.Catalog;
@@ -72,6 +73,7 @@ public final class ClusterNode {
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
             new VersionCleaner(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
+            new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
         }
         new LatencyMonitor(endpoint, catalog).start();
     }

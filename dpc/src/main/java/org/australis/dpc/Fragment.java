@@ -8,6 +8,8 @@ import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.OriginTimeline;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Delay, process, correct. With no failure only the stable lane runs. At a missed deadline it is forked into a
@@ -15,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * background while the tentative lane keeps answering, until the stable lane has caught up.
  */
 public final class Fragment {
+    private static final Logger LOG = LoggerFactory.getLogger(Fragment.class);
+
     /** Covers the time that a consumer takes to reconnect after healing. It fetches older output as backlog. */
     private static final long INITIAL_HISTORY_NANOS = 2500 * Timestamps.MILLISECOND;
 
@@ -37,7 +41,7 @@ public final class Fragment {
         /** Under {@link Backlog#SKIP}, announces that the output before {@code frontier} can be computed as stable. */
         default void announceSkippedBacklog(long frontier) {}
 
-        /** A step has thrown. The fragment has closed itself. */
+        /** The stable lane or the storage has thrown. The fragment has closed itself. */
         void onFailure(RuntimeException error);
     }
 
@@ -73,6 +77,9 @@ public final class Fragment {
     private boolean isSkipping;
 
     private long skippedEnd = Timestamps.BEGINNING;
+    /** The end of the last step in which a tentative lane or a revision failed. */
+    private long failedStepEnd = Timestamps.BEGINNING;
+
     private boolean foregroundScheduled;
     private boolean backgroundScheduled;
     private boolean revisionCheckScheduled;
@@ -114,6 +121,13 @@ public final class Fragment {
             return FeedState.STABLE;
         }
         return isStableLaneBlocked(BLOCKED_NANOS) ? FeedState.TENTATIVE : FeedState.CORRECTING;
+    }
+
+    /** Returns whether the output is late, and cannot be tentative because input that made a lane fail still affects it. */
+    public boolean isTentativeOutputSuspended() {
+        return tentativeLane == null
+                && findMinTentativeStart() > stableLane.getOutputFrontier()
+                && timeline.getOverdueFrontier() > stableLane.getOutputFrontier();
     }
 
     /** Returns the time before which no lane reads input. */
@@ -215,7 +229,14 @@ public final class Fragment {
         if (canStepStableLane() && (stableFrontier >= getLiveFrom() || (isLate && isCurrent))) {
             return Work.STABLE;
         }
-        return isLate && union.getTentativeFrontier() > stableFrontier ? Work.FORK : null;
+        return isLate && union.getTentativeFrontier() > findMinTentativeStart() ? Work.FORK : null;
+    }
+
+    /** Until the stable lane has passed a failed step, no other lane reads that step's input again. */
+    private long findMinTentativeStart() {
+        return stableLane.getOutputFrontier() >= failedStepEnd
+                ? stableLane.getOutputFrontier()
+                : Timestamps.add(failedStepEnd, program.lookback());
     }
 
     private @Nullable Work findBackgroundWork() {
@@ -268,6 +289,7 @@ public final class Fragment {
         if (closed) {
             return;
         }
+        Lane lane = work == null ? stableLane : getLane(work);
         try {
             switch (work) {
                 case STABLE -> stepStableLane();
@@ -277,18 +299,42 @@ public final class Fragment {
                 case null -> {}
             }
         } catch (RuntimeException exception) {
-            close();
-            output.onFailure(exception);
+            if ((work == Work.TENTATIVE || work == Work.REVISION) && lane.isOwnFailure(exception)) {
+                discardLane(work, lane, exception);
+            } else {
+                close();
+                output.onFailure(exception);
+            }
         }
         scheduleWork();
     }
 
+    /** Output over partial input can be far larger than the stable output, so its failure says nothing about that. */
+    private void discardLane(Work work, Lane lane, RuntimeException error) {
+        LOG.warn(
+                "Discarding tentative output of {} before {}: {}",
+                program.identity().fragment(),
+                Timestamps.format(lane.getStepEnd()),
+                error.getMessage());
+        if (work == Work.REVISION) {
+            reviser.finishRevision();
+            scheduleRevisionCheck();
+        } else {
+            failedStepEnd = lane.getStepEnd();
+            tentativeLane = null;
+            reviser.clear();
+        }
+    }
+
     private long findPosition(Work work) {
+        return getLane(work).getCursor();
+    }
+
+    private Lane getLane(Work work) {
         return switch (work) {
-            case STABLE, FORK -> stableLane.getCursor();
-            case TENTATIVE -> Objects.requireNonNull(tentativeLane).getCursor();
-            case REVISION ->
-                Objects.requireNonNull(reviser.getRevision()).lane().getCursor();
+            case STABLE, FORK -> stableLane;
+            case TENTATIVE -> Objects.requireNonNull(tentativeLane);
+            case REVISION -> Objects.requireNonNull(reviser.getRevision()).lane();
         };
     }
 
@@ -349,7 +395,7 @@ public final class Fragment {
 
     private void forkTentativeLane() {
         long stableFrontier = stableLane.getOutputFrontier();
-        long outputFrom = Math.max(stableFrontier, findRecentStart());
+        long outputFrom = Math.max(findMinTentativeStart(), findRecentStart());
         tentativeLane = stableLane.branch(outputFrom);
         if (backlog == Backlog.PROCESS) {
             reviser.recordChange(stableFrontier, outputFrom, false);

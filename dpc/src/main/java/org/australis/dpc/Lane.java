@@ -4,15 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.australis.core.batch.Batch;
+import org.australis.core.AustralisException;
 import org.australis.engine.Pipeline;
+import org.australis.engine.PortBatch;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
 
-/** One instance of a fragment's operators with a cursor. Output before {@code outputFrom} only warms up its state. */
+/**
+ * One instance of a fragment's operators with a cursor. Output before {@code outputFrom} only warms up its state.
+ *
+ * <p>Invariant: a bucket is stable only if it ends at or before the stable frontier, and no input was absent from it or from
+ * a step within the lookback. Input that commits after the lane has passed it does not make the state complete.
+ */
 public final class Lane {
-    private record PortBatch(int port, Batch rows) {}
 
     private final FragmentProgram program;
     /** Null until an empty lane needs it. A scan that skips backlog discards many lanes unused. */
@@ -22,6 +27,7 @@ public final class Lane {
 
     private final long outputFrom;
     private long cursor;
+    private long stepEnd;
     private boolean interrupted;
     private boolean lacksCurrentInput;
 
@@ -70,6 +76,18 @@ public final class Lane {
         return interrupted;
     }
 
+    /** Returns whether an error of a step, or of encoding its output, came from the operators and not from the storage. */
+    public boolean isOwnFailure(RuntimeException error) {
+        return interrupted
+                || (error instanceof AustralisException exception
+                        && exception.code() == AustralisException.Code.LIMIT_EXCEEDED);
+    }
+
+    /** Returns the time up to which the last step has read input, also if it has thrown. */
+    long getStepEnd() {
+        return stepEnd;
+    }
+
     /** Frees the memory of a lane that has failed. It then counts as interrupted. */
     public void discardState() {
         pipeline = null;
@@ -110,24 +128,40 @@ public final class Lane {
         long stepLimit = from < outputFrom ? outputFrom : limit;
         long rowLimit = input.findStepEnd(
                 from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, program.stepRowCount());
-        long to = rowLimit > stableFrontier
+        long to = rowLimit > stableFrontier || !absences.isEmpty()
                 ? input.findAbsenceChange(from, absences.findExpiry(from, rowLimit))
                 : rowLimit;
         List<PortBatch> batches = new ArrayList<>();
         List<MissingInput> missing = input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
-        List<MissingInput> outputMissing = to <= stableFrontier ? List.of() : trackMissing(missing, from, to);
-        Pipeline operators = getPipeline();
+
+        stepEnd = to;
         interrupted = true;
+        Pipeline operators = getPipeline();
         return () -> {
-            batches.forEach(batch -> operators.accept(batch.port(), input.selectRows(batch.rows(), from, to)));
-            Batch rows = operators.advance(to);
-            cursor = to;
+            batches.replaceAll(batch -> new PortBatch(batch.port(), input.selectRows(batch.rows(), from, to)));
+            Pipeline.Chunk chunk = runOperators(operators, batches, from, to);
+            cursor = chunk.boundary();
             interrupted = false;
-            return from < outputFrom ? Optional.empty() : Optional.of(new Bucket(from, to, rows, outputMissing));
+            List<MissingInput> outputMissing = trackMissing(missing, from, cursor, to <= stableFrontier);
+            return from < outputFrom
+                    ? Optional.empty()
+                    : Optional.of(new Bucket(from, cursor, chunk.rows(), outputMissing));
         };
     }
 
-    private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to) {
+    /** These errors come from the query's expressions, and leave everything outside the pipeline intact. */
+    private static Pipeline.Chunk runOperators(Pipeline operators, List<PortBatch> input, long from, long to) {
+        try {
+            return operators.runStep(input, from, to);
+        } catch (StackOverflowError | LinkageError error) {
+            throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
+        }
+    }
+
+    private List<MissingInput> trackMissing(List<MissingInput> missing, long from, long to, boolean isCommitted) {
+        if (isCommitted && missing.isEmpty() && absences.isEmpty()) {
+            return List.of();
+        }
         List<MissingInput> absent = absences.recordStep(missing, from, to);
         List<MissingInput> causes = new ArrayList<>();
         lacksCurrentInput = MissingInputs.weighAbsentInput(missing) > 0;
@@ -145,6 +179,8 @@ public final class Lane {
             merged.addAll(MissingInputs.merge(causes));
             return List.copyOf(merged);
         }
-        return missing.isEmpty() ? List.of(program.identity().withSince(outputFrom)) : MissingInputs.merge(missing);
+        return missing.isEmpty() && !isCommitted
+                ? List.of(program.identity().withSince(outputFrom))
+                : MissingInputs.merge(missing);
     }
 }

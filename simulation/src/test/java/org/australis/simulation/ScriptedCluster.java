@@ -15,6 +15,7 @@ import org.australis.client.RowBuffer;
 import org.australis.client.source.SourceSender;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Capacities;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.Futures;
@@ -44,12 +45,18 @@ final class ScriptedCluster {
     private final Map<Integer, Source> sources = new TreeMap<>();
 
     ScriptedCluster(long seed, Topology topology) {
+        this(seed, topology, Capacities.DEFAULT, "");
+    }
+
+    /** {@code tableOptions} is empty or begins with a comma. */
+    ScriptedCluster(long seed, Topology topology, Capacities capacities, String tableOptions) {
         world = new SimulatedWorld(seed);
+        world.setCapacities(capacities);
         cluster = new SimulatedCluster(world, topology.createConfig());
         for (String table : List.of(READINGS, MARKERS)) {
             cluster.executeSql(
                     "CREATE TABLE " + table + " (ts TIMESTAMP(6) NOT NULL, stream_id INT NOT NULL, amount DOUBLE)"
-                            + " WITH (time_column = 'ts', stream_column = 'stream_id')");
+                            + " WITH (time_column = 'ts', stream_column = 'stream_id'" + tableOptions + ")");
         }
     }
 
@@ -77,6 +84,16 @@ final class ScriptedCluster {
         RecordReader reader = new RecordReader(cluster.createClient(name, "r1"), name, BEGINNING);
         world.runFor(2 * SECOND);
         return reader;
+    }
+
+    /** Subscribes from a new process in r1. */
+    RecordReader subscribe(String query, long from) {
+        return new RecordReader(
+                cluster.createClient("reader-" + world.listProcesses().size(), "r1"), query, from);
+    }
+
+    List<List<String>> showQueries() {
+        return cluster.executeSql("SHOW QUERIES").results().getFirst().rows();
     }
 
     /** Sends a segment. A {@code fromSecond} of 0 stands for the start of the stream. */

@@ -17,7 +17,7 @@ public final class SimulatedProcess {
     private final EventQueue events;
     private final SimulatedNetwork network;
     private final SplittableRandom random;
-    private final Capacities capacities;
+    private Capacities capacities;
     private SimulatedDisk disk;
     private Consumer<Environment> main = environment -> {};
     private @Nullable Run run;
@@ -49,6 +49,11 @@ public final class SimulatedProcess {
 
     public String getRegion() {
         return region;
+    }
+
+    /** Takes effect at the next start. */
+    public void setCapacities(Capacities capacities) {
+        this.capacities = capacities;
     }
 
     public SimulatedDisk getDisk() {

@@ -131,6 +131,17 @@ public final class QuerySubscription {
             fail(new AustralisException(AustralisException.Code.NOT_FOUND, "query " + queryName + " was dropped"));
             return;
         }
+        if (versions != null
+                && sequencer != null
+                && hasDeliveredStable
+                && described.findChangeSince(versions) < sequencer.getStableFrontier()) {
+            fail(new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "query " + queryName + " failed and was replaced at "
+                            + Timestamps.format(described.findChangeSince(versions)) + ", but its output up to "
+                            + Timestamps.format(sequencer.getStableFrontier()) + " has been delivered"));
+            return;
+        }
         versions = described;
         if (hasNewVersion && sequencer != null) {
             // The feed may hold tentative output of the old version beyond the boundary.

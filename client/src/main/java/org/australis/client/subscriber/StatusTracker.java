@@ -40,7 +40,8 @@ final class StatusTracker {
      *
      * @param timeoutEndNanos before this time, a stall that begins now does not show in the status
      */
-    void recordStallCause(List<MissingInput> cause, long timeoutEndNanos) {
+    void recordStallCause(List<MissingInput> report, long timeoutEndNanos) {
+        List<MissingInput> cause = MissingInputs.mergeSilentInput(report);
         if (MissingInputs.weighAbsentInput(cause) > 0) {
             reportNanos = phase == Phase.FLOWING ? timeoutEndNanos : reportNanos;
             phase = Phase.STALLED;

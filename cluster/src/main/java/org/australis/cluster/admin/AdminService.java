@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.metadata.PartitionEntry;
@@ -140,9 +141,20 @@ public final class AdminService {
 
     private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
         return readVersions(request)
-                .thenApply(versions -> new AdminMethods.QueryVersions(versions.entries().stream()
-                        .map(version -> describeVersion(version, versions, version.computeRecordStart()))
-                        .toList()));
+                .thenApply(versions -> new AdminMethods.QueryVersions(
+                        versions.entries().stream()
+                                .map(version -> describeVersion(version, versions, version.computeRecordStart()))
+                                .toList(),
+                        listRecomputationIds(versions.entries())));
+    }
+
+    private static List<Long> listRecomputationIds(List<QueryEntry> versions) {
+        return IntStream.range(1, versions.size())
+                .filter(index -> versions.get(index)
+                        .plan()
+                        .equals(versions.get(index - 1).plan()))
+                .mapToObj(index -> versions.get(index).id())
+                .toList();
     }
 
     private record StoredVersions(List<QueryEntry> entries, QueryIdentityEntry identity) {}

@@ -10,9 +10,11 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.FailureEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryFailures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Blocker;
 import org.australis.protocol.admin.Blocker.Cause;
@@ -41,6 +43,18 @@ final class BlockerDiagnosis {
 
     /** {@code liveFrontier} is that of the query's output. */
     List<Blocker> listBlockers(QueryEntry query, List<MissingInput> missing, long liveFrontier) {
+        FailureEntry failure = QueryFailures.read(snapshot, query).findQueryFailure();
+        if (failure != null) {
+            return List.of(new Blocker(
+                    MissingInput.ofFragment(
+                            MissingInput.Cause.ABSENT,
+                            query.name(),
+                            failure.stage(),
+                            failure.partition(),
+                            failure.stableFrontier()),
+                    failure.cause() == FailureEntry.Cause.STATE_LOST ? Cause.RECOVERY : Cause.QUERY_FAILED,
+                    failure.reason()));
+        }
         List<Blocker> blockers = new ArrayList<>();
         for (MissingInput input : missing) {
             List<Blocker> sourceBlockers = diagnoseSources(
@@ -127,7 +141,7 @@ final class BlockerDiagnosis {
         return switch (input.cause()) {
             case BACKLOG -> new Blocker(input, Cause.RECOVERY, "the backlog is being transferred or processed");
             case UNCOMMITTED -> new Blocker(input, Cause.RECOVERY, "the ingest members have not committed it yet");
-            case ABSENT, PAUSED ->
+            case ABSENT, PAUSED, SILENT ->
                 new Blocker(input, Cause.LINK, "all nodes answer, but the input does not reach the query's replicas");
         };
     }

@@ -1,10 +1,14 @@
 package org.australis.cluster.admin;
 
+import java.util.List;
 import java.util.Objects;
 import org.australis.cluster.catalog.CatalogKind;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.CatalogState;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.metadata.FailureEntry;
+import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.SchemaEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.metadata.ViewEntry;
@@ -58,6 +62,13 @@ final class CatalogDraft implements SqlCatalog {
         Transaction change = Transaction.create();
         change.delete(kind, name);
         applyChange(kind, name, change);
+    }
+
+    /** Lets the failed replicas of a query's version run again. Returns the number of deleted entries. */
+    int deleteFailures(QueryEntry version) {
+        List<FailureEntry> entries = QueryFailures.read(state, version).entries();
+        entries.forEach(entry -> deleteEntry(FailureEntry.KIND, entry.toName()));
+        return entries.size();
     }
 
     /** Makes the transaction fail if an entry that the draft only reads has changed meanwhile. */

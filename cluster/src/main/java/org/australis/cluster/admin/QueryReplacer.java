@@ -1,16 +1,21 @@
 package org.australis.cluster.admin;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.ingest.streams.PartitionCaller;
+import org.australis.cluster.metadata.FailureEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.Futures;
 import org.australis.sql.statement.Statement;
 
@@ -30,18 +35,56 @@ final class QueryReplacer {
     CompletableFuture<String> replaceQuery(
             Statement.CreateQuery statement, QueryEntry oldVersion, CatalogDraft draft, Set<String> unreachableNodes) {
         CatalogSnapshot snapshot = draft.getSnapshot();
+        FailureEntry failure = QueryFailures.read(snapshot, oldVersion).findQueryFailure();
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
                 .thenCompose(candidate -> Futures.prefixError(
-                        QueryFence.commitFence(caller, snapshot, oldVersion)
-                                .thenCompose(fence -> endpoint.scheduler()
-                                        .offload(() -> resolveFence(draft, oldVersion, candidate, fence)))
-                                .exceptionallyCompose(error -> abandonFence(snapshot, oldVersion, error)),
-                        statement.position().toString()));
+                        failure != null && failure.cause() == FailureEntry.Cause.ERROR
+                                ? continueFailedVersion(draft, oldVersion, candidate)
+                                : QueryFence.commitFence(caller, snapshot, oldVersion)
+                                        .thenCompose(fence -> endpoint.scheduler()
+                                                .offload(() -> resolveFence(draft, oldVersion, candidate, fence)))
+                                        .exceptionallyCompose(error -> abandonFence(snapshot, oldVersion, error)),
+                        statement.position().toString()))
+                .thenApply(boundary -> {
+                    // The old version runs again up to the boundary, which makes its record durable.
+                    draft.deleteFailures(oldVersion);
+                    return "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
+                });
     }
 
-    private static String resolveFence(
+    /** Puts the boundary at the end of the record. It needs no fence, once every replica of the record has stopped. */
+    private CompletableFuture<Long> continueFailedVersion(
+            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate) {
+        return RecordReplicas.fetchStatuses(oldVersion, node -> StatusService.fetchFragmentStatuses(endpoint, node))
+                .thenApply(outputs -> {
+                    List<String> awaitedNodes = new ArrayList<>(oldVersion.listOutputNodes());
+                    long recordEnd = oldVersion.computeRecordStart();
+                    for (ClusterStatus.FragmentStatus output : outputs) {
+                        recordEnd = Math.max(recordEnd, output.stableFrontier());
+                        if (!output.failure().isEmpty()) {
+                            awaitedNodes.remove(output.node());
+                        }
+                    }
+                    for (FailureEntry entry :
+                            QueryFailures.read(draft.getSnapshot(), oldVersion).entries()) {
+                        if (entry.isOfFragment(oldVersion.stages().size() - 1, 0)) {
+                            recordEnd = Math.max(recordEnd, entry.stableFrontier());
+                            awaitedNodes.remove(entry.node());
+                        }
+                    }
+                    if (!awaitedNodes.isEmpty()) {
+                        throw new AustralisException(
+                                AustralisException.Code.UNAVAILABLE,
+                                "query " + oldVersion.name() + " has failed, but " + String.join(", ", awaitedNodes)
+                                        + " has not confirmed the end of its record; try again");
+                    }
+                    return VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd);
+                });
+    }
+
+    private static long resolveFence(
             CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, QueryFence fence) {
         boolean hasEmptyScan = QueryFence.hasEmptyScan(draft.getSnapshot(), oldVersion);
         if (!hasEmptyScan && !fence.limitsQuery(draft.getSnapshot(), oldVersion)) {
@@ -59,7 +102,7 @@ final class QueryReplacer {
                 .forEach(table ->
                         draft.putEntry(TableEntry.KIND, table.definition().name(), table));
         oldVersion.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
-        return "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
+        return boundary;
     }
 
     private static AustralisException createRefusal(QueryEntry query, String cause) {
@@ -70,7 +113,7 @@ final class QueryReplacer {
     }
 
     /** Resolves the fence without a new version, and then fails with {@code error}. */
-    private CompletableFuture<String> abandonFence(CatalogSnapshot snapshot, QueryEntry query, Throwable error) {
+    private CompletableFuture<Long> abandonFence(CatalogSnapshot snapshot, QueryEntry query, Throwable error) {
         Transaction transaction = Transaction.create();
         for (TableEntry table : QueryFence.listResolvedTables(snapshot, query)) {
             transaction.requireUnchanged(

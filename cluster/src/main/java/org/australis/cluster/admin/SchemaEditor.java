@@ -15,7 +15,7 @@ import org.australis.sql.QueryPlanner;
 import org.australis.sql.ViewDescription;
 import org.australis.sql.statement.Statement;
 
-/** Applies the statements on tables and views, and DROP QUERY, to a draft. Each returns its message. */
+/** Applies the statements on tables and views, ALTER QUERY and DROP QUERY, to a draft. Each returns its message. */
 final class SchemaEditor {
     private final CatalogDraft draft;
 
@@ -30,6 +30,7 @@ final class SchemaEditor {
         }
         return statement.position().locateErrors(() -> switch (statement) {
             case Statement.CreateTable table -> createTable(table.definition());
+            case Statement.ResumeQuery resume -> resumeQuery(resume.name());
             case Statement.DropQuery drop -> dropQuery(drop);
             case Statement.DropView drop -> dropView(drop);
             case Statement.DropTable drop -> dropTable(drop);
@@ -54,6 +55,14 @@ final class SchemaEditor {
                     new ViewEntry(view.name(), view.select().text(), description.dependencies()));
             return "created view " + view.name();
         });
+    }
+
+    private String resumeQuery(String name) {
+        int failureCount = 0;
+        for (QueryEntry version : draft.getSnapshot().get(QueryEntry.KIND, name).listVersions(draft.getSnapshot())) {
+            failureCount += draft.deleteFailures(version);
+        }
+        return failureCount == 0 ? "query " + name + " has no failed replica" : "resumed query " + name;
     }
 
     private String dropQuery(Statement.DropQuery drop) {

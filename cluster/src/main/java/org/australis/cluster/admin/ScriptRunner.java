@@ -147,6 +147,7 @@ final class ScriptRunner {
                 || statement instanceof Statement.CreateQuery
                 || statement instanceof Statement.DropTable
                 || statement instanceof Statement.DropView
+                || statement instanceof Statement.ResumeQuery
                 || statement instanceof Statement.DropQuery;
     }
 

@@ -1,10 +1,13 @@
 package org.australis.cluster.admin;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.FailureEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.metadata.ViewEntry;
@@ -31,8 +34,17 @@ final class StatementResults {
         return switch (target) {
             case QUERIES ->
                 createTable(
-                        List.of("name", "state", "start", "max_delay", "retention", "stages", "output_nodes"),
-                        snapshot.list(QueryEntry.KIND).stream().map(StatementResults::describeQuery));
+                        List.of(
+                                "name",
+                                "state",
+                                "start",
+                                "max_delay",
+                                "retention",
+                                "stages",
+                                "output_nodes",
+                                "failure"),
+                        snapshot.list(QueryEntry.KIND).stream()
+                                .map(query -> describeQuery(query, QueryFailures.read(snapshot, query))));
             case TABLES ->
                 createTable(
                         List.of("name", "kind", "streams", "columns"),
@@ -59,20 +71,27 @@ final class StatementResults {
         return new StatementResult("", columns, rows.toList());
     }
 
-    private static List<String> describeQuery(QueryEntry query) {
+    private static List<String> describeQuery(QueryEntry query, QueryFailures failures) {
         return List.of(
                 query.name(),
-                formatState(query),
+                formatState(query, failures),
                 Timestamps.format(query.computeRecordStart()),
                 Durations.formatDuration(query.maxDelayNanos()),
                 query.retentionNanos() == Timestamps.END
                         ? "unlimited"
                         : Durations.formatDuration(query.retentionNanos()),
                 Integer.toString(query.stages().size()),
-                String.join(", ", query.listOutputNodes()));
+                String.join(", ", query.listOutputNodes()),
+                failures.listReplicaFailures().stream()
+                        .min(Comparator.comparing(FailureEntry::cause))
+                        .map(failure -> failure.node() + ": " + failure.reason())
+                        .orElse(""));
     }
 
-    private static String formatState(QueryEntry query) {
+    private static String formatState(QueryEntry query, QueryFailures failures) {
+        if (!query.dropped() && !failures.listReplicaFailures().isEmpty()) {
+            return failures.findQueryFailure() == null ? "degraded" : "failed";
+        }
         if (query.span().to() != Timestamps.END) {
             return query.dropped() ? "replaced" : "finishing";
         }

@@ -57,20 +57,8 @@ public final class VersionCleaner {
         Map<String, CompletableFuture<List<FragmentStatus>>> statusesByNode = new HashMap<>();
         for (QueryEntry version : listPendingVersions(snapshot)) {
             Futures.addCallbacks(
-                    Futures.collectAll(version.listOutputNodes().stream()
-                                    .map(node -> statusesByNode
-                                            .computeIfAbsent(node, statusFetcher)
-                                            .exceptionally(_ -> List.of()))
-                                    .toList())
-                            .thenCompose(statuses -> cleanVersion(
-                                    snapshot,
-                                    version,
-                                    statuses.stream()
-                                            .flatMap(List::stream)
-                                            .filter(status -> status.queryId() == version.id()
-                                                    && status.stage()
-                                                            == version.stages().size() - 1)
-                                            .toList())),
+                    RecordReplicas.fetchStatuses(version, node -> statusesByNode.computeIfAbsent(node, statusFetcher))
+                            .thenCompose(outputs -> cleanVersion(snapshot, version, outputs)),
                     _ -> {},
                     error -> LOG.debug("Cannot clean up query {}: {}", version.name(), error.getMessage()));
         }

@@ -26,8 +26,7 @@ final class VersionPlanner {
      */
     static long putVersions(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long minBoundary) {
         QueryPlan plan = candidate.plan();
-        long lookback = computeLookback(
-                plan, new QueryPlan.StageInput(false, plan.stages().size() - 1));
+        long lookback = computeLookback(plan);
         long start = Math.max(oldVersion.start(), candidate.start());
         long boundary = Math.max(minBoundary, start);
         long inputFrom = Timestamps.BEGINNING;
@@ -64,6 +63,15 @@ final class VersionPlanner {
                         new VersionSpan(replaced.name(), inputFrom, boundary, Timestamps.END)));
         renameReferences(draft, replaced);
         return boundary;
+    }
+
+    static boolean hasUnboundedLookback(QueryPlan plan) {
+        return computeLookback(plan) == Timestamps.END;
+    }
+
+    private static long computeLookback(QueryPlan plan) {
+        return computeLookback(
+                plan, new QueryPlan.StageInput(false, plan.stages().size() - 1));
     }
 
     /** Throws INVALID unless a subscriber of {@code oldVersion} can read the rows of {@code candidate}. */

@@ -33,11 +33,15 @@ final class ConsumerCheckpoints {
                 .removeIf(replica -> !queryIds.contains(replica.fragment().queryId()));
     }
 
-    /** Returns the oldest checkpoint of a fragment's replicas. One that has not reported needs everything. */
+    /**
+     * Returns the oldest checkpoint of a fragment's replicas. One that has not reported needs everything. One that has
+     * failed needs nothing while it can copy a running peer.
+     */
     long findOldest(DeployedQuery query, int stage, int partition) {
         FragmentId fragment = new FragmentId(query.getEntry().id(), stage, partition);
         long oldest = Timestamps.END;
-        for (String node : query.getReplicas(stage, partition)) {
+        List<String> runningReplicas = query.getFailures().listRunningReplicas(stage, partition);
+        for (String node : runningReplicas.isEmpty() ? query.getReplicas(stage, partition) : runningReplicas) {
             oldest = Math.min(
                     oldest,
                     timesByReplica.getOrDefault(

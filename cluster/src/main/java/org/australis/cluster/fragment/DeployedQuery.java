@@ -8,6 +8,7 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.placement.ScanMembers;
@@ -35,11 +36,13 @@ final class DeployedQuery {
     private final Map<QueryPlan.StageInput, PipelineFactory> factories = new HashMap<>();
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private QueryEntry entry;
+    private QueryFailures failures;
 
     DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities) {
         this.capacities = capacities;
         this.catalog = catalog;
         this.entry = entry;
+        failures = new QueryFailures(entry, List.of());
     }
 
     QueryEntry getEntry() {
@@ -49,6 +52,16 @@ final class DeployedQuery {
     /** Adopts a later entry of the same query. Its plan and start never change. */
     void update(QueryEntry newEntry) {
         entry = newEntry;
+        failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
+    }
+
+    QueryFailures getFailures() {
+        return failures;
+    }
+
+    /** Returns whether the query computes output, and so needs input. */
+    boolean isRunning() {
+        return !entry.dropped() && failures.findQueryFailure() == null;
     }
 
     QueryPlan.Scan getScan(int scan) {
@@ -163,10 +176,14 @@ final class DeployedQuery {
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {
-        return PipelineCompiler.compile(
-                getStep(step).root(),
-                new PipelineOptions(
-                        entry.start(), loadReferenceTables(), MemoryGuard.getFragmentQuotaBytes(capacities)));
+        try {
+            return PipelineCompiler.compile(
+                    getStep(step).root(),
+                    new PipelineOptions(
+                            entry.start(), loadReferenceTables(), MemoryGuard.getFragmentQuotaBytes(capacities)));
+        } catch (StackOverflowError | LinkageError error) {
+            throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
+        }
     }
 
     private Map<String, Batch> loadReferenceTables() {

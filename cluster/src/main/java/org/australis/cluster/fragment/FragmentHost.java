@@ -1,6 +1,5 @@
 package org.australis.cluster.fragment;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -15,9 +14,9 @@ import java.util.stream.Collectors;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.LocalPartitions;
+import org.australis.cluster.metadata.FailureEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.placement.MeasuredLoad;
-import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
@@ -40,6 +39,7 @@ public final class FragmentHost {
     private final ScanHost scans;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final IngestFloors ingestFloors;
+    private final FailureRecorder failures;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
@@ -51,6 +51,7 @@ public final class FragmentHost {
     public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions) {
         this.endpoint = endpoint;
         this.catalog = catalog;
+        failures = new FailureRecorder(endpoint.name(), catalog);
         redoExchange = new RedoExchange(endpoint, replicas);
         scans = new ScanHost(endpoint, partitions);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
@@ -59,7 +60,11 @@ public final class FragmentHost {
     public void start() {
         Scheduler scheduler = endpoint.scheduler();
         endpoint.messenger().listen(Service.FEED, _ -> new FeedSessionHandler(this));
-        endpoint.messenger().listen(Service.REPLICA_RECOVERY, _ -> new ReplicaUpload(this, scheduler));
+        endpoint.messenger()
+                .listen(
+                        Service.REPLICA_RECOVERY,
+                        _ -> new ReplicaUpload(
+                                this, scheduler, endpoint.capacities().blockBytes()));
         LoadMeter meter = new LoadMeter(endpoint.environment().clock());
         endpoint.rpc()
                 .register(
@@ -107,8 +112,7 @@ public final class FragmentHost {
         return switch (feed) {
             case FeedId.Stage stage ->
                 findReplica(new FragmentId(stage.queryId(), producer.index(), stage.partition()));
-            case FeedId.Scan scan ->
-                query.getEntry().dropped() ? null : scans.findOrStart(query, scan, consumerFrontier);
+            case FeedId.Scan scan -> query.isRunning() ? scans.findOrStart(query, scan, consumerFrontier) : null;
         };
     }
 
@@ -142,7 +146,8 @@ public final class FragmentHost {
         queries.keySet().retainAll(queryIds);
         consumerCheckpoints.retainQueries(queryIds);
         scans.retainQueries(queryId -> queryIds.contains(queryId)
-                && !Objects.requireNonNull(queries.get(queryId)).getEntry().dropped());
+                && Objects.requireNonNull(queries.get(queryId)).isRunning());
+        failures.applyCatalog(queries, assignedFragments);
         for (FragmentId id : List.copyOf(replicas.keySet())) {
             if (!assignedFragments.contains(id)) {
                 Objects.requireNonNull(replicas.remove(id)).close();
@@ -199,19 +204,26 @@ public final class FragmentHost {
         if (assignedFragments.contains(id) && findReplica(id) == null) {
             try {
                 StageReplica replica = new StageReplica(
-                        endpoint,
-                        endpoint.capacities().spoolQuotaBytes(),
-                        consumerCheckpoints,
-                        Objects.requireNonNull(queries.get(id.queryId())),
-                        id);
+                        endpoint, failures, consumerCheckpoints, Objects.requireNonNull(queries.get(id.queryId())), id);
                 replicas.put(id, replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);
                 }
                 replica.applyCatalog();
-            } catch (UncheckedIOException | AustralisException exception) {
-                LOG.warn("Cannot start a replica of {}: {}", id, exception.getMessage());
+            } catch (RuntimeException exception) {
+                onStartFailure(id, exception);
             }
+        }
+    }
+
+    /** Each failed start is repeated, since even a stopped replica serves its record. */
+    private void onStartFailure(FragmentId id, RuntimeException error) {
+        DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
+        if (!FragmentFailures.isPermanent(error)) {
+            LOG.warn("Cannot start a replica of {}: {}", id, error.getMessage());
+        } else if (query.isRunning() && failures.findFailure(query, id) == null) {
+            String reason = FragmentFailures.report(query.getEntry().name(), error);
+            failures.recordFailure(id, FailureEntry.Cause.ERROR, reason, Timestamps.BEGINNING, Timestamps.BEGINNING);
         }
     }
 
@@ -236,6 +248,7 @@ public final class FragmentHost {
             }
         }
         if (endpoint.monotonicNanos() >= nextRestartNanos) {
+            failures.submitFailures();
             startReplicas();
         }
     }

@@ -90,9 +90,7 @@ final class IngestFloors {
 
     private long findFloor(DeployedQuery query, PartitionId partition, PartitionView view) {
         long floor = Timestamps.END;
-        for (int scan = 0;
-                scan < query.getEntry().scans().size() && !query.getEntry().dropped();
-                scan++) {
+        for (int scan = 0; scan < query.getEntry().scans().size() && query.isRunning(); scan++) {
             if (query.getScan(scan).table().equals(partition.table()) && readsPartition(query, scan, partition, view)) {
                 QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
                 int stage = query.findConsumerStage(step);

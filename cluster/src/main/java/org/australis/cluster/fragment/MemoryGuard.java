@@ -13,9 +13,9 @@ final class MemoryGuard {
 
     private MemoryGuard() {}
 
-    /** A checkpoint must fit in one message, and encoding it or a step's output makes several copies. */
+    /** Encoding a checkpoint or a step's output makes several copies, each of which is one array. */
     static long getFragmentQuotaBytes(Capacities capacities) {
-        return Math.min(60L << 20, capacities.heapBytes() / 8);
+        return Math.min(512L << 20, capacities.heapBytes() / 8);
     }
 
     static void enforceNodeQuota(Collection<StageReplica> replicas, Capacities capacities) {

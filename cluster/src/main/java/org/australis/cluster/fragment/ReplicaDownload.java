@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedMessage;
@@ -34,6 +35,7 @@ final class ReplicaDownload implements SessionHandler {
     private final ReplicaUpload.Request request;
     private final long startNanos;
     private final Session session;
+    private final WireWriter checkpointBytes = new WireWriter();
     private State state = State.RUNNING;
     private @Nullable Checkpoint checkpoint;
     private int outputIndex;
@@ -56,6 +58,10 @@ final class ReplicaDownload implements SessionHandler {
         return state;
     }
 
+    boolean hasCopiedState() {
+        return checkpoint != null;
+    }
+
     void abort() {
         finish(State.FAILED);
     }
@@ -70,13 +76,8 @@ final class ReplicaDownload implements SessionHandler {
         try {
             if (checkpoint != null) {
                 acceptOutput(checkpoint, FeedMessage.read(message));
-            } else if (message.readBoolean()) {
-                checkpoint = Checkpoint.decode(message.readBytes());
-                for (int index = 0; index < outputs.size(); index++) {
-                    outputs.get(index).skipTo(checkpoint.retainedFrom().get(index));
-                }
             } else {
-                finish(State.DONE);
+                acceptCheckpointPart(message.readVarInt(), message.readBytes());
             }
         } catch (UncheckedIOException exception) {
             replica.onFailure(exception);
@@ -86,6 +87,18 @@ final class ReplicaDownload implements SessionHandler {
     @Override
     public void onClose(Session closed) {
         abort();
+    }
+
+    private void acceptCheckpointPart(int totalByteCount, byte[] part) {
+        checkpointBytes.writeRaw(part, 0, part.length);
+        if (totalByteCount == 0) {
+            finish(State.DONE);
+        } else if (checkpointBytes.size() >= totalByteCount) {
+            checkpoint = Checkpoint.decode(checkpointBytes.toByteArray());
+            for (int index = 0; index < outputs.size(); index++) {
+                outputs.get(index).skipTo(checkpoint.retainedFrom().get(index));
+            }
+        }
     }
 
     private void acceptOutput(Checkpoint copy, FeedMessage message) {

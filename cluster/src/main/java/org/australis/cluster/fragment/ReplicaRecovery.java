@@ -1,6 +1,8 @@
 package org.australis.cluster.fragment;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.Feed;
@@ -20,6 +22,10 @@ final class ReplicaRecovery {
     /** How many more peers must answer before an empty replica stops asking. */
     private int remainingPeerCount;
 
+    /** The peers that have had no later state since the input was found to be trimmed. */
+    private final Set<String> peersWithoutLaterState = new HashSet<>();
+
+    private String downloadPeer = "";
     private int attemptCount;
     private long nextAttemptNanos;
     private @Nullable ReplicaDownload download;
@@ -35,10 +41,16 @@ final class ReplicaRecovery {
     void poll(StageReplica replica, long cursor, boolean isInputTrimmed, @Nullable String redoPeer) {
         long now = endpoint.monotonicNanos();
         boolean isDropped = query.getEntry().dropped();
+        if (!isInputTrimmed) {
+            peersWithoutLaterState.clear();
+        }
         if (download != null) {
             ReplicaDownload.State state = download.pollState();
             if (state != ReplicaDownload.State.RUNNING) {
                 remainingPeerCount -= state == ReplicaDownload.State.DONE && remainingPeerCount > 0 ? 1 : 0;
+                if (state == ReplicaDownload.State.DONE && isInputTrimmed && !download.hasCopiedState()) {
+                    peersWithoutLaterState.add(downloadPeer);
+                }
                 download = null;
                 nextAttemptNanos = now + (remainingPeerCount == 0 && isDropped ? DROPPED_RETRY_NANOS : RETRY_NANOS);
             }
@@ -49,13 +61,18 @@ final class ReplicaRecovery {
                 List<Long> outputEnds = replica.getOutputs().stream()
                         .map(Feed::getStableFrontier)
                         .toList();
+                downloadPeer = peers.get(attemptCount++ % peers.size());
                 download = new ReplicaDownload(
                         endpoint,
                         replica,
-                        peers.get(attemptCount++ % peers.size()),
+                        downloadPeer,
                         new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds));
             }
         }
+    }
+
+    boolean hasNoPeerWithLaterState() {
+        return peersWithoutLaterState.containsAll(listPeers());
     }
 
     void close() {

@@ -1,5 +1,6 @@
 package org.australis.cluster.fragment;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.australis.core.io.Scheduler;
@@ -10,7 +11,7 @@ import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a replica's state to a peer that is behind: a flag, a checkpoint, and then what each output log lacks, as in a fetch. */
+/** Sends a replica's state to a peer that is behind: a checkpoint, and then what each output log lacks, as in a fetch. */
 final class ReplicaUpload implements SessionHandler {
     /**
      * The first and only message of the peer.
@@ -37,9 +38,11 @@ final class ReplicaUpload implements SessionHandler {
 
     private final FragmentHost host;
     private final Scheduler scheduler;
+    private final int partBytes;
     private @Nullable BacklogSender sender;
 
-    ReplicaUpload(FragmentHost host, Scheduler scheduler) {
+    ReplicaUpload(FragmentHost host, Scheduler scheduler, int partBytes) {
+        this.partBytes = partBytes;
         this.host = host;
         this.scheduler = scheduler;
     }
@@ -54,18 +57,14 @@ final class ReplicaUpload implements SessionHandler {
             return;
         }
         Checkpoint checkpoint = replica.captureStateAheadOf(request.cursor(), request.needsCheckpointAhead());
-        if (checkpoint == null) {
-            session.send(writer -> writer.writeBoolean(false));
-            return;
-        }
-        session.send(writer -> {
-            writer.writeBoolean(true);
-            writer.writeBytes(checkpoint.encode());
-        });
         ArrayDeque<BacklogSender.Cursor> cursors = new ArrayDeque<>();
-        for (long retainedFrom : checkpoint.retainedFrom()) {
-            long from = Math.max(retainedFrom, request.outputEnds().get(cursors.size()));
-            cursors.add(replica.openCursor(cursors.size(), from, checkpoint.cursor()));
+        cursors.add(openCheckpointCursor(checkpoint == null ? new byte[0] : checkpoint.encode()));
+        for (int output = 0;
+                checkpoint != null && output < checkpoint.retainedFrom().size();
+                output++) {
+            long from = Math.max(
+                    checkpoint.retainedFrom().get(output), request.outputEnds().get(output));
+            cursors.add(replica.openCursor(output, from, checkpoint.cursor()));
         }
         sender = new BacklogSender(scheduler, session, target -> {
             if (!cursors.getFirst().sendNext(target)) {
@@ -74,6 +73,20 @@ final class ReplicaUpload implements SessionHandler {
             return !cursors.isEmpty();
         });
         sender.onWritable();
+    }
+
+    /** Each message has the checkpoint's total size and its next part. A size of 0 means that the state is not ahead. */
+    private BacklogSender.Cursor openCheckpointCursor(byte[] bytes) {
+        ByteBuffer remaining = ByteBuffer.wrap(bytes);
+        return session -> {
+            byte[] part = new byte[Math.min(remaining.remaining(), partBytes)];
+            remaining.get(part);
+            session.send(writer -> {
+                writer.writeVarLong(bytes.length);
+                writer.writeBytes(part);
+            });
+            return remaining.hasRemaining();
+        };
     }
 
     @Override

@@ -2,6 +2,7 @@ package org.australis.cluster.fragment;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -13,6 +14,7 @@ import org.australis.dpc.Lane;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.exchange.LiveBroadcaster;
+import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.Segment;
 import org.australis.protocol.session.Session;
 import org.slf4j.Logger;
@@ -36,6 +38,10 @@ final class RunningScan implements FeedProvider, Fragment.Output {
     private final FragmentProgram program;
     private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
     private final Fragment fragment;
+    private final Clock clock;
+    private final long silenceTimeoutNanos;
+    private boolean wasSilent;
+    private boolean failed;
     private boolean closed;
 
     /** Creates a scan whose live output begins no earlier than is needed by a consumer at {@code consumerFrontier}. */
@@ -51,6 +57,9 @@ final class RunningScan implements FeedProvider, Fragment.Output {
         this.query = query;
         this.input = input;
         step = new QueryPlan.StageInput(true, scan);
+        clock = endpoint.environment().clock();
+        silenceTimeoutNanos =
+                query.getEntry().stages().get(query.findConsumerStage(step)).deadlineNanos();
         program = query.compile(step, input.describeBacklog());
         long stableFrontier = input.getChannels().stream()
                 .mapToLong(FragmentInput.Channel::getStableFrontier)
@@ -94,8 +103,28 @@ final class RunningScan implements FeedProvider, Fragment.Output {
         return broadcasters.stream().anyMatch(LiveBroadcaster::hasSubscribers);
     }
 
+    /** Sources count as silent at the age at which the consumer would stop waiting, if other input had come. */
     void publishStall() {
-        broadcasters.forEach(broadcaster -> broadcaster.setStalledOn(input.getStalledOn()));
+        wasSilent = isSilent();
+        List<MissingInput> cause =
+                wasSilent && input.getStalledOn().isEmpty() ? input.describeSilentStreams() : input.getStalledOn();
+        broadcasters.forEach(broadcaster -> broadcaster.setStalledOn(cause));
+    }
+
+    /** Publishes the stall if a silence has begun or ended. */
+    void pollSilence() {
+        if (isSilent() != wasSilent) {
+            publishStall();
+        }
+    }
+
+    private boolean isSilent() {
+        return clock.monotonicNanos() - input.getLastInputNanos() > silenceTimeoutNanos;
+    }
+
+    /** Returns whether the scan has neither been closed nor failed. */
+    boolean isRunning() {
+        return !closed && !failed;
     }
 
     void close() {
@@ -141,6 +170,7 @@ final class RunningScan implements FeedProvider, Fragment.Output {
         if (FragmentFailures.isPermanent(error)) {
             String reason = FragmentFailures.report(
                     query.getEntry().name() + ", scan of " + input.getKey().partition(), error);
+            failed = true;
             fragment.close();
             broadcasters.forEach(broadcaster -> broadcaster.announceFailure(reason));
         } else {

@@ -99,7 +99,8 @@ final class ScanHost {
             }
             hasStallChanged |= !input.getStalledOn().equals(previousStall);
         }
-        // A pass over hundreds of scans is too slow for every poll.
+        scans.values().forEach(RunningScan::pollSilence);
+        // A full pass over hundreds of scans is too slow for every poll.
         if (!hasStallChanged && now < nextSweepNanos) {
             return;
         }
@@ -126,7 +127,7 @@ final class ScanHost {
 
     private boolean isPreferred(ScanKey key, RunningScan scan) {
         DeployedQuery query = scan.getQuery();
-        return !scan.isClosed()
+        return scan.isRunning()
                 && !key.outdated()
                 && query.getTable(key.scan()).membershipVersion() == key.membershipVersion()
                 && query.prefersScanMember(endpoint.config(), key.scan(), key.region(), endpoint.name());

@@ -13,6 +13,7 @@ import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
@@ -57,6 +58,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         }
     }
 
+    private final Clock clock;
     private final Key key;
     private final PartitionView view;
     private final List<StreamChannel> channels;
@@ -66,7 +68,10 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     private final Map<Span, List<MissingInput>> missingBySpan = new HashMap<>();
     private List<MissingInput> stalledOn = List.of();
+    private long lastResponseNanos;
+    /** When the newest input of an active stream was sent, or when backlog last arrived. */
     private long lastInputNanos;
+
     private long nextDescriptionNanos;
 
     private final Runnable resetListener;
@@ -76,7 +81,9 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         this.view = view;
         this.resetListener = resetListener;
 
-        lastInputNanos = environment.clock().monotonicNanos();
+        clock = environment.clock();
+        lastResponseNanos = clock.monotonicNanos();
+        lastInputNanos = lastResponseNanos;
         channels = key.streamIndexes().stream()
                 .mapToObj(index -> new StreamChannel(view.getStreams().get(index)))
                 .toList();
@@ -110,6 +117,19 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         return stalledOn;
     }
 
+    /** Returns when the newest input of an active stream was sent. */
+    long getLastInputNanos() {
+        return lastInputNanos;
+    }
+
+    List<MissingInput> describeSilentStreams() {
+        return describeStreams(MissingInput.Cause.SILENT, ScanInput::isActive);
+    }
+
+    private static boolean isActive(PartitionView.StreamView stream) {
+        return stream.getCommittedFrontier() != Timestamps.END && !stream.isPaused();
+    }
+
     /** Returns true if a long stall has just ended. */
     boolean updateStall(long now) {
         if (key.outdated()) {
@@ -117,21 +137,20 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             stalledOn = describeUnknownStreams();
             return false;
         }
-        boolean wasLongStall = !stalledOn.isEmpty() && now - lastInputNanos > LONG_STALL_NANOS;
-        Predicate<PartitionView.StreamView> isOpen = stream -> stream.getCommittedFrontier() != Timestamps.END;
-        Predicate<PartitionView.StreamView> isActive = isOpen.and(stream -> !stream.isPaused());
+        boolean wasLongStall = !stalledOn.isEmpty() && now - lastResponseNanos > LONG_STALL_NANOS;
+
         boolean receivesInput = channels.stream()
                 .anyMatch(channel ->
-                        isActive.test(channel.stream()) && channel.stream().isSourceResponsive());
+                        isActive(channel.stream()) && channel.stream().isSourceResponsive());
         if (!receivesInput && !stalledOn.isEmpty() && now < nextDescriptionNanos) {
             return false;
         }
         nextDescriptionNanos = now + STALL_DESCRIPTION_PERIOD_NANOS;
-        stalledOn = receivesInput ? List.of() : describeStreams(MissingInput.Cause.ABSENT, isActive);
+        stalledOn = receivesInput ? List.of() : describeStreams(MissingInput.Cause.ABSENT, ScanInput::isActive);
         if (!receivesInput && stalledOn.isEmpty()) {
             stalledOn = describeStreams(MissingInput.Cause.PAUSED, _ -> true);
         }
-        lastInputNanos = receivesInput ? now : lastInputNanos;
+        lastResponseNanos = receivesInput ? now : lastResponseNanos;
         return wasLongStall && receivesInput;
     }
 
@@ -205,6 +224,9 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             clearCaches();
             boolean isLive = originNanos != PartitionView.NO_ORIGIN;
 
+            if (isLive || !view.getStreams().get(streamIndexes[0]).isPaused()) {
+                lastInputNanos = Math.max(lastInputNanos, isLive ? originNanos : clock.monotonicNanos());
+            }
             union.recordChange(new Span(from, to), isLive);
             union.recordBoundary(from, to, isLive ? originNanos : OriginTimeline.NO_ORIGIN);
         }

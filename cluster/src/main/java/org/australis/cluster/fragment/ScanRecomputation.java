@@ -99,8 +99,9 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     void startStep(FragmentInput input, long limit, Runnable endListener) {
         // A stable answer may exceed the request, which saves cutting the shared block for each consumer.
         long stepLimit = limit == Timestamps.END ? end : limit;
-        Supplier<Optional<Bucket>> step =
-                lane.prepareStep(input, stepLimit, getInput().getUnion().getStableFrontier());
+        long stableFrontier = getInput().getUnion().getStableFrontier();
+        boolean isStableStep = isStable && lane.getCursor() < stableFrontier;
+        Supplier<Optional<Bucket>> step = lane.prepareStep(input, stepLimit, stableFrontier);
         Futures.addCallbacks(
                 scheduler.offloadInBackground(() -> step.get().map(encoder)),
                 segment -> {
@@ -114,7 +115,12 @@ final class ScanRecomputation implements FeedProvider.Transfer {
                 },
                 error -> {
                     endListener.run();
-                    onFailure(error);
+                    if (isStableStep) {
+                        onFailure(error);
+                    } else {
+                        // The answer to a tentative fetch may have gaps.
+                        session.send(new FeedMessage.FetchDone()::write);
+                    }
                 });
     }
 

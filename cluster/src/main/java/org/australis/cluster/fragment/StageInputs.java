@@ -198,16 +198,29 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         return isKnown ? MissingInputs.merge(causes) : null;
     }
 
-    /** Returns why a producer has failed for good, or null. */
+    /** Returns why every replica of a producing scan, or else of a producing stage, has failed; otherwise null. */
     @Nullable
-    String findUpstreamFailure() {
+    String findUpstreamFailure(boolean isScan) {
         for (InputChannel channel : channels) {
             String failure = channel.getReceiver().findFailure();
-            if (failure != null) {
+            if (failure != null && scanReceivers.contains(channel.getReceiver()) == isScan) {
                 return failure;
             }
         }
         return null;
+    }
+
+    /** Returns whether no replica of some producer has the input that this replica needs next. */
+    boolean isTrimmedEverywhere() {
+        return channels.stream().anyMatch(channel -> channel.getReceiver().isTrimmedEverywhere());
+    }
+
+    /** Returns the time before which every ingest member of some region has refused input, or {@code BEGINNING}. */
+    long findIngestRetainedFrom() {
+        return scanReceivers.stream()
+                .filter(FeedReceiver::isTrimmedEverywhere)
+                .mapToLong(FeedReceiver::findRetainedFrom)
+                .reduce(Timestamps.BEGINNING, Math::max);
     }
 
     /** Returns whether a producer no longer has input that this replica needs. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.australis.cluster.metadata.FailureEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -23,6 +24,7 @@ import org.australis.protocol.exchange.LiveBroadcaster;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 import org.australis.protocol.feed.Segment;
 import org.australis.protocol.session.Session;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +37,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private static final long CHECKPOINT_PERIOD_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
-    private final long spoolQuotaBytes;
+    private final FailureRecorder failures;
     private final ConsumerCheckpoints consumerCheckpoints;
     private final DeployedQuery query;
     private final FragmentId id;
@@ -60,12 +62,12 @@ final class StageReplica implements FeedProvider, Fragment.Output {
 
     StageReplica(
             Endpoint endpoint,
-            long spoolQuotaBytes,
+            FailureRecorder failures,
             ConsumerCheckpoints consumerCheckpoints,
             DeployedQuery query,
             FragmentId id) {
         this.endpoint = endpoint;
-        this.spoolQuotaBytes = spoolQuotaBytes;
+        this.failures = failures;
         this.consumerCheckpoints = consumerCheckpoints;
         this.query = query;
         this.id = id;
@@ -91,19 +93,29 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         store.getOutputs()
                 .forEach(output -> broadcasters.add(new LiveBroadcaster(endpoint, output.getStableFrontier())));
         // A replica claims to get input only once a producer has confirmed it.
-        setStalledOn(List.of(program.identity().withCause(MissingInput.Cause.ABSENT)));
+        setStalledOn(describeOwnAbsence());
     }
 
     /** Starts the replica, or adapts it to a change of the catalog. */
     void applyCatalog() {
         broadcasters.forEach(broadcaster ->
                 broadcaster.announceReplacement(query.getEntry().span().to()));
-        if (closed || !failure.isEmpty()) {
+        if (closed) {
             return;
         }
         if (query.getEntry().dropped()) {
-            stop("query " + query.getEntry().name() + " was dropped");
-            nextCheckpointNanos = 0;
+            stop(describeDrop(), true);
+            return;
+        }
+        FailureEntry recorded = failures.findFailure(query, id);
+        if (recorded != null) {
+            // A lost state is recomputed by a new version, for which subscribers wait.
+            stop(recorded.reason(), recorded.cause() != FailureEntry.Cause.STATE_LOST);
+            return;
+        }
+        if (!failure.isEmpty()) {
+            LOG.info("Resuming {} from its checkpoint", getName());
+            close();
             return;
         }
         if (stopAtSpanEnd()) {
@@ -114,7 +126,8 @@ final class StageReplica implements FeedProvider, Fragment.Output {
             StageInputs newInputs = new StageInputs(endpoint, query, id, stableLane.getCursor(), this::onFailure);
             newInputs.reportCheckpoint(checkpointTime);
             inputs = newInputs;
-            backlog = new BacklogController(endpoint, query, id, newInputs, spoolQuotaBytes);
+            backlog = new BacklogController(
+                    endpoint, query, id, newInputs, endpoint.capacities().spoolQuotaBytes());
             startFragment(newInputs);
         }
         inputs.updateReplicas();
@@ -125,11 +138,11 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         StageInputs currentInputs = inputs;
         if (currentInputs != null) {
             currentInputs.poll();
-            setStalledOn(Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
-            String upstreamFailure = currentInputs.findUpstreamFailure();
-            if (upstreamFailure != null) {
-                stop(upstreamFailure);
-            }
+            setStalledOn(
+                    fragment != null && fragment.isTentativeOutputSuspended()
+                            ? describeOwnAbsence()
+                            : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
+            checkUpstreams(currentInputs);
         }
         controlBacklog();
         if (closed) {
@@ -193,7 +206,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 output.getStableFrontier(),
                 output.getLiveFrontier(),
                 checkpointTime,
-                stalledOn.isEmpty() ? output.getMissingAtLiveFrontier() : stalledOn,
+                stalledOn.isEmpty() ? output.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
                 stableLane.getPipeline().estimateStateBytes(),
                 stableLane.getPipeline().getErrorCount(),
                 isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure,
@@ -281,7 +294,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
             return;
         }
         if (FragmentFailures.isPermanent(error)) {
-            stop(FragmentFailures.report(getName(), error));
+            fail(FailureEntry.Cause.ERROR, FragmentFailures.report(getName(), error), Timestamps.BEGINNING);
             if (FragmentFailures.isOverQuota(error)) {
                 stableLane.discardState();
             }
@@ -319,10 +332,48 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         return true;
     }
 
-    private void stop(String reason) {
+    /** A stage records its own failure, so it is only passed on. A scan has no replicas, so its consumer fails for it. */
+    private void checkUpstreams(StageInputs source) {
+        String stageFailure = Objects.requireNonNullElse(source.findUpstreamFailure(false), "");
+        broadcasters.forEach(broadcaster -> broadcaster.announceFailure(stageFailure));
+        String scanFailure = source.findUpstreamFailure(true);
+        if (scanFailure != null) {
+            fail(FailureEntry.Cause.ERROR, scanFailure, Timestamps.BEGINNING);
+        } else if (recovery.hasNoPeerWithLaterState() && source.isTrimmedEverywhere()) {
+            fail(
+                    FailureEntry.Cause.STATE_LOST,
+                    getName() + " has no state after " + Timestamps.format(stableLane.getCursor())
+                            + ", and its input from that time is trimmed",
+                    source.findIngestRetainedFrom());
+        }
+    }
+
+    private void fail(FailureEntry.Cause cause, String reason, long retainedFrom) {
+        if (!query.getEntry().dropped()) {
+            failures.recordFailure(id, cause, reason, getOutputs().getFirst().getStableFrontier(), retainedFrom);
+        }
+        applyCatalog();
+    }
+
+    private void stop(String reason, boolean isAnnounced) {
         failure = reason;
         closeInputs();
-        broadcasters.forEach(broadcaster -> broadcaster.announceFailure(reason));
+        nextCheckpointNanos = 0;
+        setStalledOn(describeOwnAbsence());
+        broadcasters.forEach(broadcaster -> broadcaster.announceFailure(isAnnounced ? reason : ""));
+    }
+
+    private List<MissingInput> describeOwnAbsence() {
+        return List.of(program.identity().withCause(MissingInput.Cause.ABSENT));
+    }
+
+    /** Subscribers get the reason only if they need output beyond the end of the record. */
+    private String describeDrop() {
+        long end = query.getEntry().span().to();
+        return end == Timestamps.END
+                ? "query " + query.getEntry().name() + " was dropped"
+                : "the record has a gap, because version " + query.getEntry().name() + " stopped before "
+                        + Timestamps.format(end) + "; subscribe from that time to read the rest";
     }
 
     private Lane restoreLane(Checkpoint checkpoint) {

@@ -11,8 +11,10 @@ import java.util.stream.Stream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.DisplacementEntry;
+import org.australis.cluster.metadata.FailureEntry;
 import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.ReplacementEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
@@ -76,6 +78,26 @@ final class ReplacementPlanner {
         }
     }
 
+    /** Adds a replica to each fragment of which one replica has failed, while the query continues on the others. */
+    void startFailureReplacements() {
+        for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
+            QueryFailures failures = QueryFailures.read(snapshot, query);
+            for (FailureEntry failure : failures.listReplicaFailures()) {
+                if (nodes.watched().contains(failure.node())
+                        && !query.dropped()
+                        && failures.findQueryFailure() == null) {
+                    startReplacement(
+                            Objects.requireNonNull(findQuery(query.name())),
+                            failure.stage(),
+                            failure.partition(),
+                            failure.node(),
+                            nodes.reachable(),
+                            true);
+                }
+            }
+        }
+    }
+
     /** Begins to move back the replicas that left {@code region} while it was lost. */
     void startReturns(String region) {
         List<String> candidates = config.listNodeNames(region).stream()
@@ -109,6 +131,11 @@ final class ReplacementPlanner {
         List<String> replicas = new ArrayList<>(listReplicas(entry));
         if (!replicas.isEmpty()) {
             boolean abandoned = nodes.lost().contains(entry.newNode())
+                    || hasFailed(
+                            snapshot.get(QueryEntry.KIND, entry.query()),
+                            entry.stage(),
+                            entry.partition(),
+                            entry.newNode())
                     || (!entry.move() && nodes.reachable().contains(entry.oldNode()));
             long start = snapshot.get(QueryEntry.KIND, entry.query())
                     .computeInputStart(new QueryPlan.StageInput(false, entry.stage()));
@@ -159,7 +186,7 @@ final class ReplacementPlanner {
             return false;
         }
         List<String> candidates = reachableNodes.stream()
-                .filter(node -> NodeEntry.isActive(snapshot, node))
+                .filter(node -> NodeEntry.isActive(snapshot, node) && !hasFailed(query, stage, partition, node))
                 .toList();
         if ((replicas.size() < 2 && !move)
                 || replicas.containsAll(candidates)
@@ -174,6 +201,10 @@ final class ReplacementPlanner {
         setReplicas(entry, replicas);
         transaction.put(ReplacementEntry.KIND, name, entry);
         return true;
+    }
+
+    private boolean hasFailed(QueryEntry query, int stage, int partition, String node) {
+        return QueryFailures.read(snapshot, query).findReplicaFailure(stage, partition, node) != null;
     }
 
     /** Passes the home region of the evicted replica on to the new one. */

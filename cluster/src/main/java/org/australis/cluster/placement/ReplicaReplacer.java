@@ -130,6 +130,7 @@ public final class ReplicaReplacer {
                     replacements.forEach(entry -> planner.advanceReplacement(entry, statuses, previousStatuses));
                     previousStatuses = statuses;
                     planner.startReplacements();
+                    planner.startFailureReplacements();
                     planner.startReturns(endpoint.region());
                     balancer.balanceLoads(loads, planner::startMove);
                     Transaction transaction = planner.createTransaction();

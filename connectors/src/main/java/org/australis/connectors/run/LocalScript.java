@@ -72,6 +72,7 @@ public final class LocalScript {
             case Statement.AlterStream _,
                     Statement.AlterSite _,
                     Statement.ForceRecovery _,
+                    Statement.ResumeQuery _,
                     Statement.ExplainQuery _,
                     Statement.ExplainSelect _,
                     Statement.Show _ -> {}

@@ -48,8 +48,21 @@ public final class AdminMethods {
     /** {@code catalogAvailable} is whether the node is in contact with a catalog leader. */
     public record PingResponse(boolean catalogAvailable) {}
 
-    /** The versions of a query, oldest first. Each produces the record from its start to that of the next. */
-    public record QueryVersions(List<QueryDescription> versions) {
+    /**
+     * The versions of a query, oldest first. Each produces the record from its start to that of the next.
+     *
+     * @param recomputationIds the versions that have the plan of their predecessor, and so the same output
+     */
+    public record QueryVersions(List<QueryDescription> versions, List<Long> recomputationIds) {
+        /** Returns the time from which versions that {@code known} lacks produce other output, or {@code Timestamps.END}. */
+        public long findChangeSince(QueryVersions known) {
+            return versions.stream()
+                    .filter(version ->
+                            version.id() > known.versions.getLast().id() && !recomputationIds.contains(version.id()))
+                    .mapToLong(QueryDescription::start)
+                    .reduce(Timestamps.END, Math::min);
+        }
+
         /** Returns the version that produces the record at {@code time}, or the first if that time is not retained. */
         public QueryDescription findVersionAt(long time) {
             return versions.reversed().stream()

@@ -16,6 +16,8 @@ public record Blocker(MissingInput input, Cause cause, String detail) {
         NODE_DOWN,
         OVERLOAD,
         DISK,
+        /** Every replica of a fragment has stopped with an error. */
+        QUERY_FAILED,
         /** No fault remains: a backlog is being processed, or a replica set is changing. */
         RECOVERY
     }

@@ -205,6 +205,13 @@ public final class FeedReceiver {
                 .orElse(Timestamps.BEGINNING);
     }
 
+    /** Returns whether every replica has refused a fetch, because it has trimmed what follows the stable frontier. */
+    public boolean isTrimmedEverywhere() {
+        return !upstreams.isEmpty()
+                && upstreams.size() == replicaNames.size()
+                && upstreams.stream().allMatch(upstream -> upstream.getRetainedFrom() > feed.getStableFrontier());
+    }
+
     /** Abandons the current fetch and holds back new ones, or allows them again. */
     public void setFetchPostponed(boolean isPostponed) {
         fetcher.setPostponed(isPostponed);

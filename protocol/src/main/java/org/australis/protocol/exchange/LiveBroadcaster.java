@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
@@ -131,9 +132,12 @@ public final class LiveBroadcaster {
         }
     }
 
+    /** Declares why the producer has stopped or, with an empty reason, that it has not. */
     public void announceFailure(String reason) {
-        failure = reason;
-        scheduleProgress();
+        if (!reason.equals(Objects.requireNonNullElse(failure, ""))) {
+            failure = reason;
+            scheduleProgress();
+        }
     }
 
     /** Closes the sessions. Their consumers subscribe again. */

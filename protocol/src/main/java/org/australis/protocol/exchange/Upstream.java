@@ -193,7 +193,7 @@ final class Upstream implements SessionHandler {
                 receiver.acceptProgress(progress.skippedSegments());
             }
             case FeedMessage.Replaced replaced -> receiver.recordSpanEnd(replaced.boundary());
-            case FeedMessage.Failed failed -> failure = failed.reason();
+            case FeedMessage.Failed failed -> failure = failed.reason().isEmpty() ? null : failed.reason();
             case FeedMessage unexpected -> throw reader.createError("unexpected " + unexpected + " on a live session");
         }
     }

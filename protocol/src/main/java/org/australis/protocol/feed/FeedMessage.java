@@ -31,7 +31,7 @@ public sealed interface FeedMessage {
     /** The fetch begins before the oldest time that the producer can serve. */
     record Trimmed(long retainedFrom) implements FeedMessage {}
 
-    /** The producer has stopped for good. Its stable output can still be fetched. */
+    /** The producer has stopped or, with an empty reason, continues. Its stable output can still be fetched. */
     record Failed(String reason) implements FeedMessage {}
 
     /** The query has a later version, which produces the output from {@code boundary} on. */

@@ -22,7 +22,12 @@ public record MissingInput(
         /** Earlier input is still being transferred or processed. */
         BACKLOG,
         /** The streams are paused or closed, so none of their input is expected. Only a producer's stall report has this cause. */
-        PAUSED
+        PAUSED,
+        /**
+         * The sources are connected, but no input has come from them. Only a producer's stall report has this cause. Another
+         * replica would not do better, so it causes no failover. Users see it as {@link #ABSENT}.
+         */
+        SILENT
     }
 
     public MissingInput(Cause cause, String table, String region, List<String> sites, String fragment, long since) {

@@ -58,6 +58,14 @@ public final class MissingInputs {
                 : entries;
     }
 
+    /** Returns a producer's stall report as users see it. */
+    public static List<MissingInput> mergeSilentInput(List<MissingInput> entries) {
+        return merge(entries.stream()
+                .map(entry ->
+                        entry.cause() == MissingInput.Cause.SILENT ? entry.withCause(MissingInput.Cause.ABSENT) : entry)
+                .toList());
+    }
+
     /** Measures how much input is absent. Of two versions of a span, the one with the lower weight is better. */
     public static int weighAbsentInput(List<MissingInput> entries) {
         int weight = 0;

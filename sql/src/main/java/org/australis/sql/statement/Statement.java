@@ -53,6 +53,9 @@ public sealed interface Statement {
     record CreateQuery(Position position, String name, QueryOptions options, SqlText select, boolean orReplace)
             implements Statement {}
 
+    /** ALTER QUERY ... RESUME: restarts the failed replicas of a query from their checkpoints. */
+    record ResumeQuery(Position position, String name) implements Statement {}
+
     /** DROP QUERY. The record stays unless {@code purge} is set. */
     record DropQuery(Position position, String name, boolean ifExists, boolean purge) implements Statement {}
 

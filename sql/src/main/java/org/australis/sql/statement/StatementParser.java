@@ -176,7 +176,12 @@ public final class StatementParser {
             List.of("FORCE", "RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
             return new Statement.ForceRecovery(position, table, parseStreamName("region"));
         }
-        throw cursor.createSyntaxError("STREAM, SITE or TABLE");
+        if (cursor.acceptTokens("QUERY")) {
+            String name = parseObjectName("query");
+            cursor.expectToken("RESUME");
+            return new Statement.ResumeQuery(position, name);
+        }
+        throw cursor.createSyntaxError("STREAM, SITE, TABLE or QUERY");
     }
 
     private Statement parseDrop(Position position) {

@@ -1,0 +1,47 @@
+# Failed replicas, lost state, and continuing without a gap
+
+## Problem
+
+Three faults had one cause: only the replica knew that it could not go on.
+
+- A stopped replica reported no more checkpoints, so the ingest logs were never trimmed again. `SHOW QUERIES` said `running`.
+- A replacement of a failed query began at the present, so the record had a gap.
+- With both replicas of the last stage erased, the new ones waited forever for input that the stage before had trimmed.
+
+## Decision
+
+A replica that stops writes a `FailureEntry` to the catalog, and stays stopped while it exists. All else is derived from those entries:
+which checkpoints hold input, which replicas move, the state in `SHOW QUERIES`, and the blocker in `status`. `ALTER QUERY ... RESUME` deletes them.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who notices a failure? | A monitor polls every replica; the replica reports it. | The replica. Polling costs work in proportion to the queries, and finds nothing nearly always. |
+| Does a restart retry? | Yes, as before; no. | No. A replacement must know that the old version emits nothing more. |
+| Does a stage stop when the stage before it fails? | Yes, as before; it only passes the reason on. | It passes it on. Otherwise a resume races: a stage that restarts first sees the old failure and records its own. |
+| How is lost state recomputed? | Reset the stages in place; start a new version with the same plan. | A new version. A reset needs an epoch in every feed and checkpoint, and versions already join two records at a boundary. |
+| How long does a failed query hold input? | A time limit of its own; the table's retention. | The retention, so there is no new timer. |
+
+State counts as lost only if *every* replica of a producer has refused the input, and every peer has said that it has no later state.
+The first idea used the existing "trimmed" condition, which asks only the replicas that answer. One reachable ingest member that is still
+copying its history would then have caused a gap in a record that was intact.
+
+With an unbounded lookback and trimmed input, a recomputation could differ from rows that were delivered as stable. It is refused, and a
+replacement then begins at a fence.
+
+## The boundary of a failed query's replacement
+
+It is the largest stable frontier of the record's replicas, all of which must have stopped. That is a bound on what was delivered unless a
+replica delivered rows, crashed before its checkpoint, and then failed *earlier* than in its first run, as did its peer. A failure that depends only on
+the input cannot do that; a node's quota can. Only a fence is a certain bound, and it leaves the gap that the statement is meant to avoid. A durable mark before
+each stable segment would put an fsync on every alert. So the statement takes the record as the replicas hold it, the manual says when
+to resume instead, and a connected subscriber that is beyond the boundary ends with an error.
+
+## Tests
+
+| Test | Before the change |
+|---|---|
+| `QueryFailureTest.failedQueryIsShownAndReleasesItsInput` | The state was `running`. |
+| `failedReplicaIsReplacedAndHoldsNoInput` | The replica stayed assigned. |
+| `replacementContinuesTheRecordOfAFailedQueryWithoutAGap` | The subscriber got the old error. |
+| `failedQueryResumesFromItsCheckpointWithMoreMemory` | There was no such statement. |
+| `RecordLossTest`, four of five cases | The subscribers waited for the whole test. With only the first stage erased and all input retained, it already passed. |
