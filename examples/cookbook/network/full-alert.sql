@@ -1,5 +1,8 @@
 -- From raw hits to an alert for a new source, in eight stages.
-CREATE QUERY full_alert WITH (max_delay = '3s', placement = 'staged', key = 'ts,sky_cell') AS
+-- A row has the values of the brightest site, so a later, brighter site changes all of them. The key's tolerances make
+-- both rows one alert. They are twice those of stage 4, since two sites can lie on opposite sides of a third.
+CREATE QUERY full_alert WITH (max_delay = '3s', placement = 'staged',
+                              key = 'ts WITHIN 86ms, dm WITHIN 10, (ra, dec) WITHIN 1deg') AS
 WITH
 -- 1 and 2, in the view events: cluster the hits of each site, and keep the brightest.
 -- 3: veto interference.
@@ -24,5 +27,5 @@ counted AS (
   SELECT *, COUNT(*) OVER (PARTITION BY sky_cell ORDER BY ts RANGE INTERVAL '1' HOUR PRECEDING) AS hourly_count
   FROM unidentified)
 -- 8: alert at most once a minute for each sky cell.
-SELECT ts, dm, snr, site_count, hourly_count, sky_cell
+SELECT ts, dm, snr, site_count, hourly_count, sky_cell, ra, dec
 FROM TABLE(THROTTLE(TABLE counted PARTITION BY sky_cell, DESCRIPTOR(ts), INTERVAL '60' SECOND));

@@ -3,7 +3,7 @@
 from australis._client import Client, SqlResult, connect
 from australis._errors import AustralisError
 from australis._events import Alert, Event, MissingInput, Row, Stable, Status, Tentative, Undo
-from australis._schema import Column, QueryDescription, TableDescription
+from australis._schema import Column, KeyTolerance, QueryDescription, TableDescription
 from australis._writer import Writer
 
 __all__ = [
@@ -12,6 +12,7 @@ __all__ = [
     "Client",
     "Column",
     "Event",
+    "KeyTolerance",
     "MissingInput",
     "QueryDescription",
     "Row",

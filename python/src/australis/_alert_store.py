@@ -7,21 +7,22 @@ from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 
-from australis import _lifecycle
+from australis import _lifecycle, _matcher
 from australis._errors import AustralisError
 from australis._events import Alert
-from australis._schema import JsonObject, QueryDescription, decode_rows
+from australis._schema import JsonObject, QueryDescription, decode_rows, parse_query_description
 from australis._time import END, convert_to_nanoseconds
 
 _APPLICATION_ID = int.from_bytes(b"AALP")
-_FORMAT_VERSION = 1
-_SCHEMA = f"""
+_FORMAT_VERSION = 2
+_VERSION_1_SCHEMA = f"""
 PRAGMA application_id = {_APPLICATION_ID};
-PRAGMA user_version = {_FORMAT_VERSION};
+PRAGMA user_version = 1;
 CREATE TABLE subscription (query TEXT, frontier INTEGER, acknowledged_count INTEGER);
 CREATE TABLE outbox (json TEXT);
 {_lifecycle.SCHEMA}
 """
+_UPGRADE_TO_VERSION_2 = f"BEGIN; {_matcher.SCHEMA} PRAGMA user_version = 2; COMMIT"
 
 
 class AlertStore:
@@ -36,7 +37,7 @@ class AlertStore:
                 self._database = sqlite3.connect(state_file or "", timeout=0, check_same_thread=False)
                 cleanup.callback(self.close)
                 self.frontier = self._initialize_database(start)
-                self._lifecycle = _lifecycle.Lifecycle(self._database)
+                self._lifecycle = _lifecycle.Lifecycle(self._database, query)
             except sqlite3.DatabaseError as error:
                 if error.sqlite_errorcode == sqlite3.SQLITE_BUSY:
                     raise AustralisError(
@@ -94,13 +95,15 @@ class AlertStore:
         self._database.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN EXCLUSIVE; COMMIT")
         if not self._database.execute("SELECT 1 FROM sqlite_master").fetchall():
             with self._database:
-                self._database.executescript(f"BEGIN; {_SCHEMA}")
+                self._database.executescript(f"BEGIN; {_VERSION_1_SCHEMA}")
                 self._database.execute("INSERT INTO subscription VALUES (?, ?, 0)", [identity, start])
-        file_format = self._database.execute("SELECT * FROM pragma_application_id, pragma_user_version").fetchall()
-        if file_format != [(_APPLICATION_ID, _FORMAT_VERSION)]:
-            raise AustralisError("invalid", f"{self._state_file} is not a state file of version {_FORMAT_VERSION}")
+        [(application_id, version)] = self._database.execute("SELECT * FROM pragma_application_id, pragma_user_version")
+        if application_id != _APPLICATION_ID or not 1 <= version <= _FORMAT_VERSION:
+            raise AustralisError("invalid", f"{self._state_file} is not a state file of version 1 to {_FORMAT_VERSION}")
         self._database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")
         [(stored_identity, frontier)] = self._database.execute("SELECT query, frontier FROM subscription")
-        if stored_identity != identity:
+        if not self._query.is_same_query(parse_query_description(json.loads(stored_identity))):
             raise AustralisError("conflict", f"state_file {self._state_file} belongs to another query")
+        if version == 1:
+            self._database.executescript(_UPGRADE_TO_VERSION_2)
         return int(frontier)

@@ -18,7 +18,7 @@ from australis._encoding import Rows, convert_to_frame, encode_columns
 from australis._errors import AustralisError
 from australis._events import Alert, Event, decode_event
 from australis._record import convert_to_astropy, fetch_stable_frontier, read_stable_frame
-from australis._schema import Column, QueryDescription, TableDescription
+from australis._schema import QueryDescription, TableDescription, parse_columns, parse_query_description
 from australis._subscription import format_query_path, read_events
 from australis._time import BEGINNING, END, TimeLike, convert_to_nanoseconds
 from australis._transport import Transport
@@ -66,11 +66,10 @@ class Client:
 
     def describe_table(self, table: str) -> TableDescription:
         body = self._transport.request_json(f"/v1/tables/{quote(table, safe='')}")
-        return TableDescription(body["name"], _parse_columns(body), body["time_column"])
+        return TableDescription(body["name"], parse_columns(body), body["time_column"])
 
     def describe_query(self, query: str) -> QueryDescription:
-        body = self._transport.request_json(format_query_path(query))
-        return QueryDescription(body["id"], body["name"], _parse_columns(body), body["key"])
+        return parse_query_description(self._transport.request_json(format_query_path(query)))
 
     def load_reference_table(self, table: str, rows: Rows) -> None:
         """Load the whole content of a reference table."""
@@ -184,7 +183,3 @@ def _read_token(directory: Path) -> str:
     raise AustralisError(
         "unauthorized", f"{directory} has no client.token or admin.token; pass token or set AUSTRALIS_TOKEN"
     )
-
-
-def _parse_columns(description: dict[str, Any]) -> list[Column]:
-    return [Column(column["name"], column["type"], column["nullable"]) for column in description["columns"]]

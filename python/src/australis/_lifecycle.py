@@ -9,7 +9,8 @@ from collections import OrderedDict
 from collections.abc import Iterable
 
 from australis._events import AlertType
-from australis._schema import JsonObject
+from australis._matcher import Matcher
+from australis._schema import JsonObject, QueryDescription
 from australis._time import BEGINNING, END, convert_to_nanoseconds, parse_times
 
 MAX_CLOSED_ID_COUNT = 1_000_000
@@ -28,8 +29,9 @@ Change = tuple[AlertType, JsonObject]
 class Lifecycle:
     """Turns events of the HTTP API into changes. The caller commits the transaction of `database`."""
 
-    def __init__(self, database: sqlite3.Connection) -> None:
+    def __init__(self, database: sqlite3.Connection, query: QueryDescription) -> None:
         self._database = database
+        self._matcher = Matcher(database, query)
         # True for a confirmed id and False for a withdrawn one, least recently closed first.
         self._closed_ids: OrderedDict[int, bool] = OrderedDict()
         self._closure_log_length = 0
@@ -40,7 +42,7 @@ class Lifecycle:
         has_open_alerts = self._database.execute("SELECT 1 FROM open_alerts LIMIT 1").fetchone()
         changes: list[Change] = []
         confirmed_ids: dict[int, bool] = {}
-        for row in event["rows"]:
+        for row in self._matcher.assign_ids(event["rows"]):
             alert_id = _parse_id(row)
             was_open = (
                 has_open_alerts and self._database.execute("DELETE FROM open_alerts WHERE id = ?", [alert_id]).rowcount
@@ -56,6 +58,7 @@ class Lifecycle:
             "SELECT id, json FROM open_alerts WHERE time < ? ORDER BY time, id", [cutoff]
         ).fetchall()
         self._database.execute("DELETE FROM open_alerts WHERE time < ?", [cutoff])
+        self._matcher.evict_alerts(cutoff)
         changes.extend(("withdrawn", json.loads(text)) for _, text in withdrawn)
         self._log_closures([*confirmed_ids.items(), *((alert_id, False) for alert_id, _ in withdrawn)])
         return changes
@@ -66,8 +69,9 @@ class Lifecycle:
             "SELECT id FROM tentative_rows WHERE time >= ? AND time < ? ORDER BY time, id", span
         ).fetchall()
         self._database.execute("DELETE FROM tentative_rows WHERE time >= ? AND time < ?", span)
-        times = parse_times([row["time"] for row in event["rows"]]).astype("int64").tolist()
-        added = [(_parse_id(row), time, json.dumps(row)) for row, time in zip(event["rows"], times, strict=True)]
+        rows = self._matcher.assign_ids(event["rows"])
+        times = parse_times([row["time"] for row in rows]).astype("int64").tolist()
+        added = [(_parse_id(row), time, json.dumps(row)) for row, time in zip(rows, times, strict=True)]
         self._database.executemany("REPLACE INTO tentative_rows VALUES (?, ?, ?)", added)
         affected_ids = dict.fromkeys(fields[0] for fields in replaced + added)
         return [change for alert_id in affected_ids if (change := self._update_open_alert(alert_id))]

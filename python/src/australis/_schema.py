@@ -3,7 +3,7 @@
 import base64
 import re
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Any
 
@@ -16,7 +16,7 @@ JsonObject = dict[str, Any]
 _SECONDS_BY_UNIT = {"H": 3600, "M": 60, "S": 1}
 
 
-def _parse_interval(text: str) -> pd.Timedelta:
+def parse_interval(text: str) -> pd.Timedelta:
     # pandas does not parse signed components, as in PT-1M-0.5S.
     seconds = sum(Decimal(number) * _SECONDS_BY_UNIT[unit] for number, unit in re.findall(r"(-?[\d.]+)([HMS])", text))
     return pd.Timedelta(int(seconds * 10**9), unit="ns")
@@ -26,7 +26,7 @@ _PARSERS_BY_KIND: dict[str, Callable[[Any], Any]] = {
     "BINARY": base64.b64decode,
     "DECIMAL": Decimal,
     "DOUBLE": float,
-    "INTERVAL": _parse_interval,
+    "INTERVAL": parse_interval,
     "REAL": float,
     "TIMESTAMP": pd.Timestamp,
 }
@@ -66,13 +66,51 @@ class TableDescription:
 
 
 @dataclass(frozen=True)
+class KeyTolerance:
+    """How far rows of one alert may differ in one column, or in the two of a sky position.
+
+    `limit` is decimal text: nanoseconds for a time, degrees for a sky position, else the column's unit.
+    """
+
+    columns: list[str]
+    limit: str
+
+
+@dataclass(frozen=True)
 class QueryDescription:
-    """A query. `id` is never reused, and `key` names the columns that identify an alert."""
+    """A query. `key` names the columns that identify an alert.
+
+    `id` is that of the current version and is never reused. `first_id` is that of the first version, or None for `id`.
+    """
 
     id: int
     name: str
     columns: list[Column]
     key: list[str]
+    key_tolerances: list[KeyTolerance] = field(default_factory=list)
+    first_id: int | None = None
+
+    def is_same_query(self, other: "QueryDescription") -> bool:
+        """Return whether both describe versions of one query. A replacement can only make a column NOT NULL."""
+        # Ids increase, and a name has one query at a time, so only the id ranges of one query's versions overlap.
+        return (
+            max(self.first_id or self.id, other.first_id or other.id) <= min(self.id, other.id)
+            and (self.name, self.key, self.key_tolerances) == (other.name, other.key, other.key_tolerances)
+            and [(column.name, column.type) for column in self.columns]
+            == [(column.name, column.type) for column in other.columns]
+        )
+
+
+def parse_columns(body: JsonObject) -> list[Column]:
+    return [Column(column["name"], column["type"], column["nullable"]) for column in body["columns"]]
+
+
+def parse_query_description(body: JsonObject) -> QueryDescription:
+    """Convert a description of the HTTP API or of a state file. That of a version 1 file lacks the last two fields."""
+    tolerances = [KeyTolerance(item["columns"], item["limit"]) for item in body.get("key_tolerances", [])]
+    return QueryDescription(
+        body["id"], body["name"], parse_columns(body), body["key"], tolerances, body.get("first_id")
+    )
 
 
 def decode_rows(columns: list[Column], rows: list[JsonObject]) -> Iterator[tuple[str, pd.Timestamp, dict[str, Any]]]:

@@ -12,7 +12,7 @@ import orjson
 from urllib3.exceptions import HTTPError
 
 from australis._errors import AustralisError
-from australis._schema import JsonObject, QueryDescription
+from australis._schema import JsonObject, QueryDescription, parse_query_description
 from australis._time import BEGINNING, END, convert_to_nanoseconds, format_time
 from australis._transport import LOG, RETRY_DELAY_SECONDS, Transport, is_transient
 
@@ -68,7 +68,7 @@ def read_events(
 
 def _read_connection(transport: Transport, query: QueryDescription, start: int) -> Generator[JsonObject, None, None]:
     path = format_query_path(query.name)
-    if transport.open_response(path, _SILENCE_TIMEOUT_SECONDS).json()["id"] != query.id:
+    if not query.is_same_query(parse_query_description(transport.open_response(path, _SILENCE_TIMEOUT_SECONDS).json())):
         raise AustralisError("not_found", f"query {query.name!r} was dropped")
     parameters = "" if start == BEGINNING else "?" + urlencode({"from": format_time(start)})
     # A DECIMAL must not pass through a float, so fractional numbers then stay text until their column is decoded.

@@ -98,8 +98,8 @@ class CookbookTest {
     @Test
     void fullAlertFiresForTheNewSourceOutsideItsHoldOff() throws IOException {
         assertThat(readRows("full_alert"))
-                .map(row -> row.substring(0, row.lastIndexOf(',')))
-                .containsExactly("12:00:10Z,500.0,25.0,3,1", "12:30:00.020Z,500.0,16.0,2,3");
+                .map(row -> row.replaceFirst(",\\d+(,[^,]+,[^,]+)$", "$1"))
+                .containsExactly("12:00:10Z,500.0,25.0,3,1,150.0,-30.0", "12:30:00.020Z,500.0,16.0,2,3,150.0,-30.0");
     }
 
     @Test

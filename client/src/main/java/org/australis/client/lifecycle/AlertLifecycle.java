@@ -16,6 +16,7 @@ import org.australis.core.batch.BatchCodec;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,35 +44,51 @@ public final class AlertLifecycle {
     /** True for a confirmed id and false for a withdrawn one, least recently closed first. */
     private final Long2ObjectLinkedOpenHashMap<Boolean> closedIds = new Long2ObjectLinkedOpenHashMap<>();
 
+    /** Null if the key has no tolerance. */
+    private @Nullable AlertMatcher matcher;
+
     private long stableFrontier;
 
-    /** Creates the state of a subscription that begins at {@code from}. */
+    /** Creates the state of a subscription to {@code query} that begins at {@code from}. */
+    public AlertLifecycle(QueryDescription query, long from) {
+        this(query.keyColumns(), from);
+        matcher = query.keyTolerances().isEmpty() ? null : new AlertMatcher(query);
+    }
+
+    /** Like {@link #AlertLifecycle(QueryDescription, long)}, for a key without tolerances. */
     public AlertLifecycle(List<Integer> keyColumns, long from) {
         this.keyColumns = keyColumns;
         stableFrontier = from;
     }
 
-    /** Reads what {@link #writeState} wrote. */
+    /** Reads what {@link #writeState} wrote, up to the end of {@code reader}. */
     public static AlertLifecycle readState(WireReader reader) {
         AlertLifecycle lifecycle = new AlertLifecycle(reader.readList(WireReader::readInt), reader.readLong());
         for (int count = reader.readCount(MAX_CLOSED_ID_COUNT); count > 0; count--) {
             lifecycle.closedIds.putAndMoveToLast(reader.readLong(), reader.readBoolean());
         }
-        lifecycle.readRows(reader).forEach(lifecycle.tentativeRows::addRow);
-        for (AlertRow row : lifecycle.readRows(reader)) {
+        Batch tentativeRows = lifecycle.readRows(reader);
+        Batch openRows = lifecycle.readRows(reader);
+        lifecycle.matcher = reader.remaining() == 0 ? null : AlertMatcher.readState(reader);
+        lifecycle.identifyRows(tentativeRows).forEach(lifecycle.tentativeRows::addRow);
+        for (AlertRow row : lifecycle.identifyRows(openRows)) {
             lifecycle.openAlerts.put(row.id(), row);
             lifecycle.scheduleWithdrawalIfAbsent(row.id());
         }
         return lifecycle;
     }
 
-    private List<AlertRow> readRows(WireReader reader) {
+    private Batch readRows(WireReader reader) {
         int columnCount = BatchCodec.peekColumnCount(reader);
         if (columnCount >= 0 && keyColumns.stream().anyMatch(column -> column < 0 || column >= columnCount)) {
             throw AustralisException.corrupt("the stored alerts lack one of the key columns " + keyColumns);
         }
-        Batch rows = BatchCodec.read(reader);
-        return rows.isEmpty() ? List.of() : AlertRow.listRows(rows, keyColumns);
+        return BatchCodec.read(reader);
+    }
+
+    private List<AlertRow> identifyRows(Batch batch) {
+        List<AlertRow> rows = AlertRow.listRows(batch, keyColumns);
+        return matcher == null ? rows : matcher.assignIds(batch, rows);
     }
 
     /** Writes the whole state. The caller's format versions it. */
@@ -84,6 +101,9 @@ public final class AlertLifecycle {
         });
         BatchCodec.write(writer, AlertRow.buildBatch(tentativeRows.listRows()));
         BatchCodec.write(writer, AlertRow.buildBatch(List.copyOf(openAlerts.values())));
+        if (matcher != null) {
+            matcher.writeState(writer);
+        }
     }
 
     /** Returns the result time from which a subscription resumes. */
@@ -106,7 +126,7 @@ public final class AlertLifecycle {
 
     private List<AlertChange> applyStable(QueryEvent.Stable event, long withdrawalDelayNanos) {
         List<AlertChange> changes = new ArrayList<>();
-        for (AlertRow row : AlertRow.listRows(event.rows(), keyColumns)) {
+        for (AlertRow row : identifyRows(event.rows())) {
             if (!openAlerts.containsKey(row.id()) && !closedIds.containsKey(row.id())) {
                 changes.add(new AlertChange(AlertChange.Type.NEW, row, true, List.of()));
             }
@@ -122,6 +142,9 @@ public final class AlertLifecycle {
                                 < stableFrontier)) {
             changes.add(closeAlert(AlertChange.Type.WITHDRAWN, withdrawalCandidates.first()));
         }
+        if (matcher != null) {
+            matcher.evictAlerts(Timestamps.subtract(stableFrontier, withdrawalDelayNanos));
+        }
         return changes;
     }
 
@@ -136,7 +159,7 @@ public final class AlertLifecycle {
                             + " tentative rows await correction; subscribe to events instead of changes");
         }
         LongSet affectedIds = tentativeRows.removeSpan(event.from(), event.to());
-        for (AlertRow row : AlertRow.listRows(event.rows(), keyColumns)) {
+        for (AlertRow row : identifyRows(event.rows())) {
             tentativeRows.addRow(row);
             affectedIds.add(row.id());
         }

@@ -8,7 +8,7 @@ import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.RowHash;
 import org.australis.core.batch.RowOrder;
 
-/** Row {@code index} of {@code batch}. {@code id} is the hash of its key columns. */
+/** Row {@code index} of {@code batch}. {@code id} is the hash of the key columns of its alert's first row. */
 public record AlertRow(long id, Batch batch, int index) {
     static List<AlertRow> listRows(Batch batch, List<Integer> keyColumns) {
         long[] ids = RowHash.hashKeys(batch, keyColumns);

@@ -60,9 +60,9 @@ final class AlertStore implements AutoCloseable {
     void bindQuery(QueryDescription description) {
         if (query == null) {
             query = description;
-            lifecycle = new AlertLifecycle(description.keyColumns(), options.from());
+            lifecycle = new AlertLifecycle(description, options.from());
             writeSnapshot();
-        } else if (!getIdentity(query).equals(getIdentity(description))) {
+        } else if (!areVersionsOfOneQuery(query, description)) {
             throw new AustralisException(
                     AustralisException.Code.CONFLICT,
                     "the state file " + options.stateFile() + " belongs to another query ('" + query.name() + "', id "
@@ -157,8 +157,18 @@ final class AlertStore implements AutoCloseable {
         return Objects.requireNonNull(lifecycle, "bindQuery has not been called");
     }
 
-    private static List<Object> getIdentity(QueryDescription description) {
-        return List.of(description.id(), description.name(), description.schema(), description.keyColumns());
+    /** Ids increase, and a name has one query at a time, so only the id ranges of one query's versions overlap. */
+    private static boolean areVersionsOfOneQuery(QueryDescription stored, QueryDescription current) {
+        return Math.max(stored.firstId(), current.firstId()) <= Math.min(stored.id(), current.id())
+                && getSignature(stored).equals(getSignature(current));
+    }
+
+    /** Omits nullability, which a replacement can remove. */
+    private static List<Object> getSignature(QueryDescription description) {
+        List<String> columns = description.schema().fields().stream()
+                .map(field -> field.name() + " " + field.type())
+                .toList();
+        return List.of(description.name(), columns, description.keyColumns(), description.keyTolerances());
     }
 
     private static WireWriter encodeSpan(RecordType type, long from, long to, Batch rows) {

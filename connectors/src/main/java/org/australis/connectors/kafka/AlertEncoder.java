@@ -50,7 +50,7 @@ final class AlertEncoder implements EventEncoder {
 
     @Override
     public List<Message> encodeEvent(QueryDescription query, QueryEvent event) {
-        AlertLifecycle current = lifecycle != null ? lifecycle : new AlertLifecycle(query.keyColumns(), from);
+        AlertLifecycle current = lifecycle != null ? lifecycle : new AlertLifecycle(query, from);
         lifecycle = current;
         switch (event) {
             case QueryEvent.Stable stable -> logEvent(true, stable.from(), stable.to(), stable.rows());

@@ -1,0 +1,68 @@
+"""Keys with tolerances, without a cluster."""
+
+import hashlib
+import json
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import pytest
+from local_cluster import REPOSITORY
+from test_lifecycle import DELAY_NANOSECONDS, format_seconds
+
+from australis import Column, KeyTolerance, QueryDescription, _matcher
+from australis._alert_store import AlertStore
+from australis._time import format_time
+
+CASES = json.loads((REPOSITORY / "client/src/test/resources/tolerance-cases.json").read_text())["cases"]
+TYPES_BY_KEY_COLUMN = {"ts": "TIMESTAMP(9)", "dm": "REAL", "ra": "DOUBLE", "dec": "DOUBLE", "band": "DOUBLE"}
+QUERY = QueryDescription(
+    1,
+    "q",
+    [Column(name, sql_type, True) for name, sql_type in ({"name": "VARCHAR"} | TYPES_BY_KEY_COLUMN).items()],
+    list(TYPES_BY_KEY_COLUMN),
+    [KeyTolerance(["ts"], "100000000"), KeyTolerance(["dm"], "5"), KeyTolerance(["ra", "dec"], "1")],
+)
+
+
+def create_row(name: str, fields: list[Any]) -> dict[str, Any]:
+    seconds, milliseconds, *numbers = fields
+    time = str(format_time(milliseconds * 10**6)).replace("+00:00", "Z")
+    key = dict(zip(TYPES_BY_KEY_COLUMN, [time, *numbers], strict=True))
+    row_id = hashlib.sha256(json.dumps(key).encode()).hexdigest()[:16]
+    return {"id": row_id, "time": format_seconds(str(seconds)), "values": {"name": name} | key}
+
+
+def apply_event(store: AlertStore, text: str, fields_by_name: dict[str, list[Any]]) -> list[str]:
+    rows_by_name = {name: create_row(name, fields) for name, fields in fields_by_name.items()}
+    names_by_id = {row["id"]: name for name, row in rows_by_name.items()}
+    event_type, start, end, *names = text.split()
+    rows = [rows_by_name[name] for name in names]
+    event = {"type": event_type, "from": format_seconds(start), "to": format_seconds(end), "rows": rows}
+    return [
+        f"{alert.type} {alert.values['name']} {names_by_id[alert.id]}"
+        for alert in store.deliver_event(event, DELAY_NANOSECONDS)
+    ]
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_shared_cases_hold_with_and_without_restarts(name: str, tmp_path: Path) -> None:
+    with closing(AlertStore(None, QUERY, 0)) as continuous:
+        for event, *expected in CASES[name]["steps"]:
+            assert apply_event(continuous, event, CASES[name]["rows"]) == expected
+            with closing(AlertStore(tmp_path / "state", QUERY, 0)) as restarted:
+                assert apply_event(restarted, event, CASES[name]["rows"]) == expected
+
+
+def test_keeps_every_open_alert_but_only_the_latest_closed_ones(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_matcher, "RETAINED_ALERT_COUNT", 1)
+    rows = {
+        f"{name}{version}": [second + 100 * (version == 3), second * 1000 + version, 5, 1, 0, 1]
+        for name, second in (("a", 10), ("b", 20))
+        for version in (1, 2, 3)
+    }
+    with closing(AlertStore(None, QUERY, 0)) as store:
+        assert apply_event(store, "tentative 0 90 a1 b1", rows) == ["new a1 a1", "new b1 b1"]
+        assert apply_event(store, "stable 0 5", rows) == []
+        assert apply_event(store, "stable 5 90 a2 b2", rows) == ["confirmed a2 a1", "confirmed b2 b1"]
+        assert apply_event(store, "tentative 90 200 a3 b3", rows) == ["new a3 a3"]
