@@ -29,6 +29,7 @@ final class KafkaBroker implements AutoCloseable {
 
     private final Path directory;
     private final Path serverFile;
+    private final Uuid clusterId = Uuid.randomUuid();
     private final Properties clientProperties = new Properties();
     private CommandProcess process;
 
@@ -58,9 +59,7 @@ transaction.state.log.replication.factor=1
 transaction.state.log.min.isr=1
 """.formatted(
                         ports.get(0), ports.get(1), directory.resolve("data"), LOGIN_MODULE));
-        String[] arguments = {"format", "--cluster-id=" + Uuid.randomUuid(), "--config=" + serverFile};
-        assertThat(StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream())))
-                .isZero();
+        formatStorage(serverFile);
         clientProperties.putAll(Map.of(
                 "bootstrap.servers",
                 "127.0.0.1:" + ports.getFirst(),
@@ -85,17 +84,36 @@ transaction.state.log.min.isr=1
         startProcess();
     }
 
+    /** Starts broker 2 of the same cluster. This broker, number 1, remains the only controller. */
+    CommandProcess startSecondBroker() throws Exception {
+        Path file = Files.writeString(
+                directory.resolve("second.properties"),
+                Files.readString(serverFile)
+                        + """
+                process.roles=broker
+                node.id=2
+                listeners=SASL_PLAINTEXT://127.0.0.1:%d
+                log.dirs=%s
+                """.formatted(LoopbackPorts.findFreePorts(1).getFirst(), directory.resolve("second-data")));
+        formatStorage(file);
+        CommandProcess secondProcess = new CommandProcess(directory, Kafka.class, file);
+        secondProcess.waitForOutput("Kafka Server started");
+        return secondProcess;
+    }
+
     Admin createAdmin() {
         return Admin.create(clientProperties);
     }
 
     /** Returns once the topic is in the broker's metadata. */
     void createTopic(String name, int partitionCount) throws Exception {
+        createTopic(new NewTopic(name, partitionCount, (short) 1));
+    }
+
+    void createTopic(NewTopic topic) throws Exception {
         try (Admin admin = createAdmin()) {
-            admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
-                    .all()
-                    .get();
-            while (!admin.listTopics().names().get().contains(name)) {
+            admin.createTopics(List.of(topic)).all().get();
+            while (!admin.listTopics().names().get().contains(topic.name())) {
                 Thread.sleep(20);
             }
         }
@@ -131,6 +149,12 @@ transaction.state.log.min.isr=1
         properties.putAll(clientProperties);
         properties.putAll(settings);
         return properties;
+    }
+
+    private void formatStorage(Path configFile) {
+        String[] arguments = {"format", "--cluster-id=" + clusterId, "--config=" + configFile};
+        assertThat(StorageTool.execute(arguments, new PrintStream(OutputStream.nullOutputStream())))
+                .isZero();
     }
 
     private void startProcess() throws Exception {

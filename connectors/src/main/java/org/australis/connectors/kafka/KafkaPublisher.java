@@ -35,7 +35,7 @@ public final class KafkaPublisher {
         this.client = client;
         this.output = output;
         this.messages = line -> messages.accept(output.query() + ": " + line);
-        stateTopic = new StateTopic(output);
+        stateTopic = new StateTopic(output, this.messages);
     }
 
     /** Returns when the query's output has ended. After an outage of Kafka it recovers as it would after a crash. */

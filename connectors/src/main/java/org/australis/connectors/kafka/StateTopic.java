@@ -5,33 +5,35 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
 
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
-    private static final int VERSION = 1;
+    /** Version 1 differs only in that no snapshot has tolerances. */
+    private static final int VERSION = 2;
+
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private final KafkaOutput output;
     private final TopicPartition partition;
+    private final Consumer<String> messages;
 
     private record StoredState(int version, String query, String topic, boolean changes, int index, byte[] state) {}
 
-    StateTopic(KafkaOutput output) {
+    StateTopic(KafkaOutput output, Consumer<String> messages) {
+        this.messages = messages;
         this.output = output;
         partition = new TopicPartition(output.stateTopic(), 0);
     }
@@ -73,9 +75,9 @@ final class StateTopic {
     }
 
     private byte[] validateState(StoredState stored) {
-        if (stored.version() != VERSION) {
+        if (stored.version() < 1 || stored.version() > VERSION) {
             throw AustralisException.corrupt("topic '" + partition.topic() + "' has a state of version "
-                    + stored.version() + "; expected " + VERSION);
+                    + stored.version() + "; expected 1 to " + VERSION);
         }
         if (!stored.query().equals(output.query())
                 || !stored.topic().equals(output.topic())
@@ -90,29 +92,28 @@ final class StateTopic {
     }
 
     /**
-     * Creates the topic if it is absent, and returns its high watermark. A consumer's end offset would not do: another
-     * publisher's open transaction can hold it below this one's last state.
+     * Creates the topic if it is absent, makes it as durable as the output topic, and returns its high watermark. A
+     * consumer's end offset would not do: another publisher's open transaction can hold it below this one's last state.
      */
     private long prepareTopic() throws InterruptedException {
         try (Admin admin = output.settings().createAdmin()) {
+            TopicDurability durability = new TopicDurability(admin, output.topic());
             if (!admin.listTopics().names().get().contains(partition.topic())) {
-                NewTopic topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty())
-                        .configs(Map.of(
+                durability.createTopic(
+                        partition.topic(),
+                        Map.of(
                                 TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT,
                                 TopicConfig.SEGMENT_BYTES_CONFIG, String.valueOf(2 * KafkaSettings.MAX_RECORD_BYTES),
                                 TopicConfig.MAX_MESSAGE_BYTES_CONFIG, String.valueOf(KafkaSettings.MAX_RECORD_BYTES)));
-                admin.createTopics(List.of(topic)).all().get();
                 return 0;
             }
-            ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
-            String policy = Objects.requireNonNull(
-                            admin.describeConfigs(List.of(resource)).all().get().get(resource))
-                    .get(TopicConfig.CLEANUP_POLICY_CONFIG)
-                    .value();
+            Config config = TopicDurability.fetchConfig(admin, partition.topic());
+            String policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG).value();
             if (!TopicConfig.CLEANUP_POLICY_COMPACT.equals(policy)) {
                 throw AustralisException.invalid("topic '" + partition.topic() + "' has cleanup.policy=" + policy
                         + ", so the state would expire and rows would repeat; expected compact");
             }
+            durability.upgradePartition(partition, config, messages);
             return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
                     .partitionResult(partition)
                     .get()
