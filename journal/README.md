@@ -64,6 +64,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [released-data](released-data.md) | Testing that released data opens |
 | [session-layer](session-layer.md) | Session layer |
 | [silent-sources](silent-sources.md) | Connected sources that send nothing |
+| [silent-wrong-values](silent-wrong-values.md) | Wide decimals, numbers in `set`, later headers, and stored plans |
 | [simulation](simulation.md) | Whole-cluster simulation |
 | [soak](soak.md) | Driving the soak's violations down |
 | [source-spool](source-spool.md) | A source that survives its own crash |

@@ -49,13 +49,17 @@ public final class QueryPlanner {
     }
 
     /**
-     * Compiles a scalar expression over the columns of {@code input}, and casts its value to {@code resultType}. FROM_MJD
-     * rounds to the precision of a TIMESTAMP {@code resultType}.
+     * Compiles a scalar expression over the text fields {@code input}, and converts its value to {@code resultType}. FROM_MJD
+     * rounds to the precision of a TIMESTAMP {@code resultType}. For an integer {@code resultType}, a fraction is a failure.
      */
     public static Expression compileExpression(SqlText expression, Schema input, DataType resultType) {
-        Expression value = ExpressionBinder.bindText(expression, input);
+        Expression value = ExpressionBinder.bindAssignment(expression, input, resultType);
         Expression rounded = resultType.kind() == DataType.Kind.TIMESTAMP ? setMjdType(value, resultType) : value;
-        return expression.start().locateErrors(() -> Types.castValue(rounded, resultType));
+        // A cast truncates a number, but refuses text that has a fraction.
+        boolean mayTruncate =
+                Types.isInteger(resultType) && Types.isNumeric(value.type()) && !Types.isInteger(value.type());
+        Expression source = mayTruncate ? Types.castValue(value, DataType.VARCHAR) : rounded;
+        return expression.start().locateErrors(() -> Types.castValue(source, resultType));
     }
 
     /** Reports the engine's own limits now, and not when a node starts a fragment of the stored plan. */

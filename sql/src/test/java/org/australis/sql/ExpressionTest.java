@@ -130,7 +130,8 @@ class ExpressionTest {
         Expression expression = QueryPlanner.compileExpression(SqlText.of("value"), FIELDS, DataType.DOUBLE);
         assertThat(evaluateExpression(expression)).isEqualTo("7.0");
         assertThatThrownBy(() -> QueryPlanner.compileExpression(SqlText.of("1.5"), FIELDS, DataType.TIMESTAMP))
-                .hasMessage("line 1, column 1: cannot cast DECIMAL(2, 1) to TIMESTAMP(9)");
+                .hasMessageStartingWith(
+                        "line 1, column 1: cannot cast DECIMAL(2, 1) to TIMESTAMP(9): a number has no unit");
     }
 
     static String evaluateText(String text) {

@@ -23,6 +23,7 @@ import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
+import org.australis.core.value.WideDecimals;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rows to a Parquet file with Zstandard compression. Timestamps and intervals are nanoseconds, so no digit is lost. */
@@ -112,7 +113,10 @@ public final class ParquetOutput implements StableRecord.RowSink, Closeable {
             case REAL -> Types.optional(PrimitiveTypeName.FLOAT);
             case DOUBLE -> Types.optional(PrimitiveTypeName.DOUBLE);
             case DECIMAL ->
-                Types.optional(PrimitiveTypeName.INT64)
+                (type.isWideDecimal()
+                                ? Types.optional(PrimitiveTypeName.FIXED_LEN_BYTE_ARRAY)
+                                        .length(WideDecimals.BYTE_COUNT)
+                                : Types.optional(PrimitiveTypeName.INT64))
                         .as(LogicalTypeAnnotation.decimalType(type.scale(), type.precision()));
             case TIMESTAMP ->
                 Types.optional(PrimitiveTypeName.INT64)
@@ -131,6 +135,10 @@ public final class ParquetOutput implements StableRecord.RowSink, Closeable {
             case Column.Doubles doubles
             when kind == DataType.Kind.REAL -> target.addFloat((float) doubles.values()[row]);
             case Column.Doubles doubles -> target.addDouble(doubles.values()[row]);
+            case Column.Bytes bytes
+            when kind == DataType.Kind.DECIMAL ->
+                target.addBinary(Binary.fromConstantByteArray(
+                        WideDecimals.copyTwosComplement(bytes.data(), bytes.offsets()[row])));
             case Column.Bytes bytes ->
                 target.addBinary(Binary.fromReusedByteArray(bytes.data(), bytes.offsets()[row], bytes.getLength(row)));
         }

@@ -22,6 +22,17 @@ final class DelimitedFormat implements RecordFormat {
                 .orElse(0);
     }
 
+    /** A {@code header} with malformed quoting has no fields. */
+    static DelimitedFormat fromHeader(Delimiter delimiter, String header) {
+        return new DelimitedFormat(delimiter, delimiter.splitFieldsIfValid(header));
+    }
+
+    boolean hasSameFields(RecordFormat other) {
+        return other instanceof DelimitedFormat delimited
+                && delimiter.equals(delimited.delimiter)
+                && names.listNames().equals(delimited.names.listNames());
+    }
+
     Delimiter getDelimiter() {
         return delimiter;
     }

@@ -11,11 +11,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.StringTokenizer;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
 
-/** Splits a record into fields. Quoting follows RFC 4180, except with {@link #WHITESPACE}, which has none. */
+/** Splits a record into fields. Quoting follows RFC 4180. */
 public final class Delimiter {
     /** Any run of spaces and tabs. */
     static final Delimiter WHITESPACE = new Delimiter('\0');
@@ -61,9 +60,7 @@ public final class Delimiter {
     List<String> splitFields(String text) {
         List<String> fields = new ArrayList<>();
         if (character == WHITESPACE.character) {
-            for (StringTokenizer tokens = new StringTokenizer(text); tokens.hasMoreTokens(); ) {
-                fields.add(tokens.nextToken());
-            }
+            splitAtWhitespace(text, fields);
         } else if (text.indexOf('"') >= 0) {
             splitQuotedFields(text, fields);
         } else {
@@ -100,6 +97,39 @@ public final class Delimiter {
         return odd;
     }
 
+    /** A quote is special only at the start of a field, so a coordinate may end in one. */
+    private static void splitAtWhitespace(String text, List<String> fields) {
+        for (int start = 0, end; start < text.length(); start = end + 1) {
+            end = start;
+            if (text.charAt(start) == '"') {
+                // Each iteration reads up to the next quote, and a doubled quote continues the field.
+                while (end < text.length() && text.charAt(end) == '"') {
+                    end = text.indexOf('"', end + 1) + 1;
+                    if (end == 0) {
+                        throw createQuotingError(fields, "it has no closing quote");
+                    }
+                }
+                if (end < text.length() && !isSeparator(text.charAt(end))) {
+                    throw createQuotingError(fields, "expected whitespace after its closing quote");
+                }
+                fields.add(text.substring(start + 1, end - 1).replace("\"\"", "\""));
+            } else if (!isSeparator(text.charAt(start))) {
+                while (end < text.length() && !isSeparator(text.charAt(end))) {
+                    end++;
+                }
+                fields.add(text.substring(start, end));
+            }
+        }
+    }
+
+    private static boolean isSeparator(char next) {
+        return " \t\n\r\f".indexOf(next) >= 0;
+    }
+
+    private static AustralisException createQuotingError(List<String> precedingFields, String cause) {
+        return AustralisException.invalid("field " + (precedingFields.size() + 1) + " has malformed quoting: " + cause);
+    }
+
     private void splitQuotedFields(String text, List<String> fields) {
         try (JsonParser parser = CSV.createParser(text.toCharArray())) {
             parser.setSchema(schema);
@@ -109,8 +139,7 @@ public final class Delimiter {
                 }
             }
         } catch (JsonProcessingException exception) {
-            throw AustralisException.invalid(
-                    "field " + (fields.size() + 1) + " has malformed quoting: " + exception.getOriginalMessage());
+            throw createQuotingError(fields, exception.getOriginalMessage());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -12,7 +12,7 @@ final class FieldCursor implements CharSequence {
     private int from;
     private int to;
 
-    /** A {@code delimiter} of space stands for any run of spaces and tabs, without quoting. */
+    /** A {@code delimiter} of space stands for any run of spaces and tabs. */
     FieldCursor(byte[] bytes, byte delimiter) {
         this.bytes = bytes;
         this.delimiter = delimiter;
@@ -83,6 +83,12 @@ final class FieldCursor implements CharSequence {
     /** Returns false at a control character. */
     private boolean advanceWord() {
         from = skipBlanks();
+        if (bytes[from] == '"') {
+            from++;
+            to = findQuoteOr((byte) '"');
+            position = to + 1;
+            return position == lineEnd || (position < lineEnd && skipBlanks() > position);
+        }
         to = from;
         while ((bytes[to] & 0xFF) > ' ') {
             to++;

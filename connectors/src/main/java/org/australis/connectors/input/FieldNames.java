@@ -52,6 +52,10 @@ final class FieldNames {
         return names.size();
     }
 
+    List<String> listNames() {
+        return names;
+    }
+
     String getName(int index) {
         return names.get(index);
     }

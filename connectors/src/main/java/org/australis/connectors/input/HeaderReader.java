@@ -24,6 +24,7 @@ final class HeaderReader {
     private final List<Delimiter> delimiters;
     private final List<TextRecord> titleLines = new ArrayList<>();
     private @Nullable Candidate closestCandidate;
+    private @Nullable DelimitedFormat commentedHeader;
 
     private record Candidate(
             long lineNumber, DelimitedFormat format, int usedFieldCount, List<String> missingColumns) {}
@@ -33,13 +34,13 @@ final class HeaderReader {
         this.input = input;
         this.table = table;
         this.layout = layout;
-        delimiters = layout.delimiter() == null ? Delimiter.CANDIDATES : List.of(layout.delimiter());
+        delimiters = layout.listDelimiters();
     }
 
     /** Returns the format and leaves {@code lines} at the first record, or returns null if the input has no content. */
     @Nullable
     RecordFormat readFormat(LineReader lines) throws IOException {
-        DelimitedFormat commentedHeader = null;
+
         for (TextRecord line; titleLines.size() < MAX_TITLE_LINE_COUNT && (line = lines.readLine()) != null; ) {
             String text = line.text().strip();
             if (text.isEmpty()) {
@@ -53,7 +54,7 @@ final class HeaderReader {
                                 : TextRecord.ENCODING_CAUSE
                                         + " (it has NUL bytes, as UTF-16, compressed and spreadsheet files do)");
             }
-            String prefix = layout.isComment(text) ? layout.commentPrefix() : text.startsWith("#") ? "#" : null;
+            String comment = layout.findCommentText(text);
             if (!layout.isComment(text)
                     && text.startsWith("{")
                     && titleLines.stream().noneMatch(HeaderReader::mayBeJson)) {
@@ -68,8 +69,8 @@ final class HeaderReader {
                         return format;
                     }
                 }
-            } else if (prefix != null) {
-                DelimitedFormat header = parseHeader(line.lineNumber(), text.substring(prefix.length()));
+            } else if (comment != null) {
+                DelimitedFormat header = parseHeader(line.lineNumber(), comment);
                 commentedHeader = header != null ? header : commentedHeader;
             } else {
                 DelimitedFormat header = parseHeader(line.lineNumber(), line.text());
@@ -87,6 +88,11 @@ final class HeaderReader {
             throw createMissingHeaderError();
         }
         return commentedHeader;
+    }
+
+    /** Returns whether the header that {@link #readFormat} read {@code format} from is a comment. */
+    boolean isCommented(DelimitedFormat format) {
+        return format.equals(commentedHeader);
     }
 
     /** Returns the lines above the header, apart from comments. */
@@ -124,7 +130,7 @@ final class HeaderReader {
     private @Nullable DelimitedFormat parseHeader(long lineNumber, String text) {
         Candidate best = null;
         for (Delimiter delimiter : delimiters) {
-            DelimitedFormat format = new DelimitedFormat(delimiter, delimiter.splitFieldsIfValid(text));
+            DelimitedFormat format = DelimitedFormat.fromHeader(delimiter, text);
             FieldNames names = format.getFieldNames();
             int usedFieldCount = names.listUsedFields(table, layout).size();
             if (usedFieldCount > (best == null ? 0 : best.usedFieldCount())) {

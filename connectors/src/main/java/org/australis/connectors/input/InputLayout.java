@@ -78,6 +78,18 @@ public record InputLayout(
         return commentPrefix != null && line.stripLeading().startsWith(commentPrefix);
     }
 
+    /** Returns the text after the comment prefix or, since a header may begin with it, after #. Otherwise returns null. */
+    @Nullable
+    String findCommentText(String line) {
+        String prefix = commentPrefix != null && isComment(line) ? commentPrefix : "#";
+        String text = line.stripLeading();
+        return text.startsWith(prefix) ? text.substring(prefix.length()) : null;
+    }
+
+    List<Delimiter> listDelimiters() {
+        return delimiter == null ? Delimiter.CANDIDATES : List.of(delimiter);
+    }
+
     boolean isRecord(String line) {
         return !line.isBlank() && !isComment(line);
     }

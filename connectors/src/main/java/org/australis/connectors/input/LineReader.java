@@ -75,11 +75,11 @@ final class LineReader {
     }
 
     /**
-     * Returns the next lines that are in the buffer, end in LF or CRLF, and, if {@code quotesSpanLines}, have paired
-     * quotes. Returns null if there are too few; the caller then reads a line.
+     * Returns the next lines that are in the buffer, end in LF or CRLF, and, in delimited text, have paired quotes and
+     * are not headers. {@code headers} is null for other text. Returns null if there are too few; the caller then reads a line.
      */
     @Nullable
-    LineBlock readBlock(boolean quotesSpanLines) throws IOException {
+    LineBlock readBlock(@Nullable HeaderTracker headers) throws IOException {
         if (unreadLine != null || lineCount < nextBlockLineCount) {
             return null;
         }
@@ -87,7 +87,7 @@ final class LineReader {
         if (findLineEnd(start) == end) {
             fillBuffer();
         }
-        IntArrayList lineStarts = findLineStarts(quotesSpanLines ? '"' : '\r');
+        IntArrayList lineStarts = findLineStarts(headers);
         int count = lineStarts.size() - 1;
         if (count < MIN_BLOCK_LINE_COUNT) {
             nextBlockLineCount = lineCount + count + 1;
@@ -115,7 +115,8 @@ final class LineReader {
     }
 
     /** Returns the offsets from {@link #start} of the lines that can form a block, and of their end. */
-    private IntArrayList findLineStarts(char highestSpecialByte) {
+    private IntArrayList findLineStarts(@Nullable HeaderTracker headers) {
+        char highestSpecialByte = headers != null ? '"' : '\r';
         IntArrayList lineStarts = IntArrayList.of(0);
         boolean isQuoted = false;
         for (int index = findLowByte(start, highestSpecialByte);
@@ -123,13 +124,17 @@ final class LineReader {
                 index = findLowByte(index + 1, highestSpecialByte)) {
             byte next = buffer[index];
             isQuoted ^= next == '"';
-            if (next == '\n' && !isQuoted && !markers.isMarker(buffer, start + lineStarts.topInt(), index)) {
+            if (next == '\n' && !isQuoted && isPlainLine(start + lineStarts.topInt(), index, headers)) {
                 lineStarts.add(index + 1 - start);
             } else if (next == '\n' || (next == '\r' && index + 1 < end && buffer[index + 1] != '\n')) {
                 break;
             }
         }
         return lineStarts;
+    }
+
+    private boolean isPlainLine(int from, int to, @Nullable HeaderTracker headers) {
+        return !markers.isMarker(buffer, from, to) && (headers == null || !headers.mayBeHeader(buffer, from, to));
     }
 
     /** Finds the next byte that can be a quote or a line terminator, with one comparison per byte. */

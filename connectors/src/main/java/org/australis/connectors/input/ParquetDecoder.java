@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -36,12 +37,10 @@ final class ParquetDecoder {
     private final String name;
 
     private final Function<ColumnReader, Object> decoder;
-    private final NullMarker nullMarker;
+    private final Predicate<Object> isNullMarker;
 
     ParquetDecoder(Type type, NullMarker nullMarker) {
         name = type.getName();
-
-        this.nullMarker = nullMarker;
 
         if (!type.isPrimitive()
                 || type.isRepetition(Type.Repetition.REPEATED)
@@ -50,6 +49,14 @@ final class ParquetDecoder {
                     + " is a list, map, struct or interval; expected a number, Boolean, text or a time");
         }
         decoder = createDecoder(type.asPrimitiveType());
+        isNullMarker = nullMarker.createValueMatcher(number -> roundToType(number, type.asPrimitiveType()));
+    }
+
+    private static double roundToType(double number, PrimitiveType type) {
+        if (type.getLogicalTypeAnnotation() instanceof Float16LogicalTypeAnnotation) {
+            return Float.float16ToFloat(Float.floatToFloat16((float) number));
+        }
+        return type.getPrimitiveTypeName() == PrimitiveTypeName.FLOAT ? (float) number : number;
     }
 
     @Nullable
@@ -59,7 +66,7 @@ final class ParquetDecoder {
         for (int row = 0; row < rowCount; row++) {
             if (reader.getCurrentDefinitionLevel() == presentLevel) {
                 Object value = decoder.apply(reader);
-                values[row] = nullMarker.matchesValue(value) ? null : value;
+                values[row] = isNullMarker.test(value) ? null : value;
             }
             reader.consume();
         }

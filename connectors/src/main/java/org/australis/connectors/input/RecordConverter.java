@@ -39,6 +39,10 @@ final class RecordConverter {
         };
     }
 
+    boolean isValidRow(TextRecord line) {
+        return convertRecords(List.of(line)).getRejections().isEmpty();
+    }
+
     RowChunk convertLines(LineBlock lines) {
         return convertBlock(lines, assembler -> scanner != null && scanner.scanLines(lines, assembler));
     }

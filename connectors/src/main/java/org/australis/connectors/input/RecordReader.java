@@ -17,6 +17,7 @@ final class RecordReader {
     private final InputContext context;
     private final HeaderReader header;
     private @Nullable RecordConverter converter;
+    private @Nullable HeaderTracker headers;
     private @Nullable TextRecord openQuoteLine;
     private List<TextRecord> records = new ArrayList<>();
     private int characterCount;
@@ -70,9 +71,21 @@ final class RecordReader {
         if (!titles.getRows().isEmpty()) {
             throw input.createError(titles.getLineNumber(0), "a row of data is above the header");
         }
+        if (format instanceof DelimitedFormat delimited) {
+            headers = new HeaderTracker(input, rules, delimited, header.isCommented(delimited));
+        }
         try {
-            for (TextRecord line; (line = readLineAfterBlocks(lines, format, converter)) != null; ) {
-                if (rules.layout().isRecord(line.text())) {
+            for (TextRecord line; (line = readLineAfterBlocks(lines, converter)) != null; ) {
+                DelimitedFormat laterHeader = headers == null ? null : headers.parseHeader(line, converter::isValidRow);
+                if (laterHeader != null) {
+                    if (!laterHeader.hasSameFields(format)) {
+                        endChunk();
+                        format = laterHeader;
+                        converter = new RecordConverter(input, rules, laterHeader);
+                    }
+                    headers = new HeaderTracker(
+                            input, rules, laterHeader, rules.layout().findCommentText(line.text()) != null);
+                } else if (rules.layout().isRecord(line.text())) {
                     addRecord(format.hasOpenQuote(line.text()) ? readQuotedLines(line, lines) : line);
                 }
             }
@@ -92,9 +105,9 @@ final class RecordReader {
     }
 
     /** Hands out the blocks of plain lines, and returns the line after them. */
-    private @Nullable TextRecord readLineAfterBlocks(
-            LineReader lines, RecordFormat format, RecordConverter blockConverter) throws IOException {
-        for (LineBlock next; (next = lines.readBlock(format instanceof DelimitedFormat)) != null; ) {
+    private @Nullable TextRecord readLineAfterBlocks(LineReader lines, RecordConverter blockConverter)
+            throws IOException {
+        for (LineBlock next; (next = lines.readBlock(headers)) != null; ) {
             endChunk();
             LineBlock block = next;
             context.tasks().accept(() -> blockConverter.convertLines(block));

@@ -36,6 +36,10 @@ public final class ColumnBuilder {
         return builder;
     }
 
+    public PhysicalType getPhysicalType() {
+        return type;
+    }
+
     public int size() {
         return size;
     }

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A SQL type.
  *
- * @param precision fractional-second digits of a TIMESTAMP, or total digits (at most 18) of a DECIMAL; otherwise 0
+ * @param precision fractional-second digits of a TIMESTAMP, or total digits of a DECIMAL; otherwise 0
  * @param scale fractional digits of a DECIMAL; otherwise 0
  * @param elementType the type of the elements of an ARRAY; otherwise null
  */
@@ -16,6 +16,15 @@ public record DataType(
         int scale,
         boolean nullable,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable DataType elementType) {
+    /** The most digits of a DECIMAL that is stored in 64 bits. */
+    public static final int MAX_NARROW_PRECISION = 18;
+
+    /** The most digits of a DECIMAL that is stored in 128 bits. */
+    public static final int MAX_WIDE_PRECISION = 38;
+
+    /** A DECIMAL whose values each have their own scale. It is only the type of intermediate results, never of a column. */
+    public static final DataType ARBITRARY_DECIMAL = new DataType(Kind.DECIMAL, Integer.MAX_VALUE, 0, true);
+
     public static final DataType BOOLEAN = of(Kind.BOOLEAN);
     public static final DataType INT = of(Kind.INT);
     public static final DataType BIGINT = of(Kind.BIGINT);
@@ -63,7 +72,16 @@ public record DataType(
     }
 
     public PhysicalType physicalType() {
-        return kind.physicalType;
+        return isWideDecimal() ? PhysicalType.BYTES : kind.physicalType;
+    }
+
+    /** Returns whether this is a DECIMAL whose unscaled values need more than 64 bits. */
+    public boolean isWideDecimal() {
+        return kind == Kind.DECIMAL && precision > MAX_NARROW_PRECISION;
+    }
+
+    public boolean isArbitraryDecimal() {
+        return kind == Kind.DECIMAL && precision > MAX_WIDE_PRECISION;
     }
 
     public DataType withNullable(boolean isNullable) {
@@ -74,7 +92,7 @@ public record DataType(
     public String toString() {
         return switch (kind) {
             case TIMESTAMP -> "TIMESTAMP(" + precision + ")";
-            case DECIMAL -> "DECIMAL(" + precision + ", " + scale + ")";
+            case DECIMAL -> isArbitraryDecimal() ? "DECIMAL" : "DECIMAL(" + precision + ", " + scale + ")";
             case ARRAY -> elementType + " ARRAY";
             default -> kind.name();
         };

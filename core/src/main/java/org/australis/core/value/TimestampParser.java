@@ -40,10 +40,14 @@ public final class TimestampParser {
      * of the date. A space may replace the T, and text without a zone is UTC.
      */
     public static long parseTimestamp(CharSequence text) {
+        return Timestamps.fromInstant(parseInstant(text));
+    }
+
+    /** Like {@link #parseTimestamp}, for any four-digit year. */
+    public static Instant parseInstant(CharSequence text) {
         try {
             LocalDateTime canonical = parseCanonicalForm(text);
-            return Timestamps.fromInstant(
-                    canonical != null ? canonical.toInstant(ZoneOffset.UTC) : parseAnyForm(text.toString()));
+            return canonical != null ? canonical.toInstant(ZoneOffset.UTC) : parseAnyForm(text.toString());
         } catch (DateTimeException exception) {
             throw AustralisException.invalid(
                     Values.quoteText(text.toString()) + " is not a valid TIMESTAMP: " + exception.getMessage());

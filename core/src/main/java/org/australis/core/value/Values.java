@@ -15,6 +15,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.DataType;
+import org.australis.core.schema.PhysicalType;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +89,9 @@ public final class Values {
             case Instant instant -> builder.appendLong(Timestamps.fromInstant(instant));
             case String text -> builder.appendString(text);
             case Boolean flag -> builder.appendInt(flag ? 1 : 0);
+            case BigDecimal decimal
+            when builder.getPhysicalType() == PhysicalType.BYTES ->
+                builder.appendBytes(WideDecimals.encodeUnscaled(decimal.unscaledValue()), 0, WideDecimals.BYTE_COUNT);
             case BigDecimal decimal ->
                 builder.appendLong(decimal.unscaledValue().longValueExact());
             case Duration duration -> builder.appendLong(duration.toNanos());
@@ -107,6 +111,9 @@ public final class Values {
             case Column.Longs longs -> decodeInteger(type, longs.values()[row]);
             case Column.Doubles doubles when type.kind() == DataType.Kind.REAL -> (float) doubles.values()[row];
             case Column.Doubles doubles -> doubles.values()[row];
+            case Column.Bytes bytes
+            when type.kind() == DataType.Kind.DECIMAL ->
+                new BigDecimal(WideDecimals.readUnscaled(bytes, row), type.scale());
             case Column.Bytes bytes
             when type.kind() == DataType.Kind.ARRAY ->
                 ArrayValues.parseArray(bytes.getString(row), Objects.requireNonNull(type.elementType()));

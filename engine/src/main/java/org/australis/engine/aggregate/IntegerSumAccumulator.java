@@ -88,6 +88,9 @@ final class IntegerSumAccumulator implements SumAccumulator {
                                     .divideAndRound(BigInteger.TEN.pow(scale).multiply(BigInteger.valueOf(divisor))));
             return true;
         }
+        if (type.isWideDecimal()) {
+            return WideDecimalSumAccumulator.appendIfInRange(computeTotal(group), type, result);
+        }
         boolean isDecimal = type.kind() == DataType.Kind.DECIMAL;
         if (fitsLong && scale == type.scale() && (divisor == 1 || !isDecimal)) {
             return appendIfInRange(sum / divisor, type, result);

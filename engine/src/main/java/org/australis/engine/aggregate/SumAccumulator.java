@@ -23,7 +23,11 @@ interface SumAccumulator extends Accumulator {
     }
 
     static SumAccumulator create(PhysicalType argumentType) {
-        return argumentType == PhysicalType.DOUBLE ? new DoubleSumAccumulator() : new IntegerSumAccumulator();
+        return switch (argumentType) {
+            case INT, LONG -> new IntegerSumAccumulator();
+            case DOUBLE -> new DoubleSumAccumulator();
+            case BYTES -> new WideDecimalSumAccumulator();
+        };
     }
 
     static SumAccumulator create(AggregateCall call) {

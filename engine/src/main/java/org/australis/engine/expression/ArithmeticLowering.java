@@ -9,6 +9,7 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.PhysicalType;
 import org.australis.engine.expression.function.DoubleArithmetic;
 import org.australis.engine.expression.function.ExactArithmetic;
+import org.australis.engine.expression.function.WideArithmetic;
 import org.australis.engine.plan.ScalarFunction;
 
 /** Lowers the functions that apply to doubles and to exact types of any scale. */
@@ -33,11 +34,13 @@ final class ArithmeticLowering {
             case DIVIDE -> left.scale() == right.scale() && isInteger(type);
             default -> left.scale() == scale && right.scale() == scale;
         };
-        if (needsNoRounding && left.isExact() && right.isExact()) {
+        if (needsNoRounding && left.isExact() && right.isExact() && !type.isWideDecimal()) {
             return narrow(createCall(ExactArithmetic.class, name, left.term(), right.term()), scale, type);
         }
-        Term result = createCall(
-                ExactArithmetic.class, name, CastLowering.widenToDecimal(left), CastLowering.widenToDecimal(right));
+        Class<?> owner = function == ScalarFunction.DIVIDE && type.isWideDecimal()
+                ? WideArithmetic.class
+                : ExactArithmetic.class;
+        Term result = createCall(owner, name, CastLowering.widenToDecimal(left), CastLowering.widenToDecimal(right));
         return CastLowering.narrowDecimal(result, type);
     }
 
@@ -58,6 +61,18 @@ final class ArithmeticLowering {
                 default -> createCall(DoubleArithmetic.class, "round", value, digitCount, mode);
             };
             return coerce(new Operand(result, DataType.DOUBLE), type);
+        }
+        if (operand.isWideDecimal()) {
+            Term decimal = CastLowering.widenToDecimal(operand);
+            Term result = switch (function) {
+                case NEGATE -> createCall(WideArithmetic.class, "negate", decimal);
+                case ABS -> createCall(WideArithmetic.class, "computeAbsolute", decimal);
+                case SIGN -> createCall(WideArithmetic.class, "computeSign", decimal);
+                case FLOOR -> createCall(WideArithmetic.class, "round", decimal, 0, RoundingMode.FLOOR);
+                case CEIL -> createCall(WideArithmetic.class, "round", decimal, 0, RoundingMode.CEILING);
+                default -> createCall(WideArithmetic.class, "round", decimal, digitCount, mode);
+            };
+            return CastLowering.narrowDecimal(result, type);
         }
         Object unit = second != null ? second : Terms.createConstant(CastLowering.computePowerOfTen(operand.scale()));
         Term result = switch (function) {

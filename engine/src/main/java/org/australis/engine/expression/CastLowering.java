@@ -9,6 +9,7 @@ import org.australis.engine.expression.function.Casts;
 import org.australis.engine.expression.function.Comparisons;
 import org.australis.engine.expression.function.ExactArithmetic;
 import org.australis.engine.expression.function.Text;
+import org.australis.engine.expression.function.WideArithmetic;
 
 /** Lowers explicit and implicit conversions. */
 final class CastLowering {
@@ -24,8 +25,13 @@ final class CastLowering {
         if (term instanceof Term.Null) {
             return new Term.Null(Terms.getJavaType(target));
         }
+        if (operand.isWideDecimal()) {
+            return castWideDecimal(operand, target);
+        }
         if (term.type() == Text.class) {
-            return castText(term, target);
+            return target.isWideDecimal()
+                    ? narrowDecimal(createCall(WideArithmetic.class, "parseDecimal", term), target)
+                    : castText(term, target);
         }
         if (term.type() == boolean.class) {
             return switch (target.kind()) {
@@ -33,6 +39,9 @@ final class CastLowering {
                 case VARCHAR, BINARY -> createCall(Casts.class, "formatBoolean", term);
                 default -> cast(new Operand(createCall(Casts.class, "convertToLong", term), DataType.INT), target);
             };
+        }
+        if (target.isWideDecimal()) {
+            return narrowDecimal(widenToDecimal(operand), target);
         }
         if (operand.type().kind() == DataType.Kind.REAL && target.kind() == DataType.Kind.VARCHAR) {
             return createCall(Casts.class, "formatReal", term);
@@ -42,12 +51,18 @@ final class CastLowering {
 
     /** Converts a BigDecimal term to an exact type. */
     static Term narrowDecimal(Term decimal, DataType target) {
+        if (target.isWideDecimal()) {
+            return createCall(WideArithmetic.class, "encodeDecimal", decimal, target);
+        }
         boolean truncates = target.kind() == DataType.Kind.INT || target.kind() == DataType.Kind.BIGINT;
         RoundingMode mode = truncates ? RoundingMode.DOWN : RoundingMode.HALF_UP;
         return checkRange(createCall(ExactArithmetic.class, "extractUnscaled", decimal, target.scale(), mode), target);
     }
 
     static Term widenToDecimal(Operand operand) {
+        if (operand.isWideDecimal()) {
+            return createCall(WideArithmetic.class, "decodeDecimal", operand.term(), operand.type());
+        }
         return operand.isDouble()
                 ? createCall(Casts.class, "convertToDecimal", operand.term())
                 : createCall(ExactArithmetic.class, "createDecimal", operand.term(), operand.scale());
@@ -55,6 +70,20 @@ final class CastLowering {
 
     static long computePowerOfTen(int exponent) {
         return Math.powExact(10L, exponent);
+    }
+
+    private static Term castWideDecimal(Operand operand, DataType target) {
+        if (operand.type().withNullable(true).equals(target.withNullable(true))) {
+            return operand.term();
+        }
+        Term decimal = widenToDecimal(operand);
+        return switch (target.kind()) {
+            case INT, BIGINT, DECIMAL -> narrowDecimal(decimal, target);
+            case VARCHAR -> createCall(WideArithmetic.class, "formatDecimal", decimal);
+            case REAL, DOUBLE -> castDouble(createCall(WideArithmetic.class, "convertToDouble", decimal), target);
+            case BOOLEAN, BINARY, ARRAY, TIMESTAMP, INTERVAL ->
+                throw AustralisException.invalid("cannot cast " + operand.type() + " to " + target);
+        };
     }
 
     private static Term castText(Term text, DataType target) {
@@ -126,7 +155,7 @@ final class CastLowering {
     }
 
     private static long getMaximum(DataType type) {
-        if (type.kind() == DataType.Kind.DECIMAL && type.precision() <= 18) {
+        if (type.kind() == DataType.Kind.DECIMAL && type.precision() > 0) {
             return computePowerOfTen(type.precision()) - 1;
         }
         return type.kind() == DataType.Kind.INT ? Integer.MAX_VALUE : Long.MAX_VALUE;

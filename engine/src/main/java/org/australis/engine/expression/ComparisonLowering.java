@@ -12,6 +12,7 @@ import java.util.Set;
 import org.australis.core.schema.DataType;
 import org.australis.engine.expression.function.Comparisons;
 import org.australis.engine.expression.function.Text;
+import org.australis.engine.expression.function.WideArithmetic;
 import org.australis.engine.plan.ScalarFunction;
 
 /** Lowers comparisons and IN. */
@@ -95,6 +96,14 @@ final class ComparisonLowering {
                     CastLowering.computePowerOfTen(right.scale()),
                     right.term(),
                     CastLowering.computePowerOfTen(left.scale()));
+            return createCall(Comparisons.class, name, order, 0);
+        }
+        if ((left.isWideDecimal() || right.isWideDecimal()) && !left.isDouble() && !right.isDouble()) {
+            Term order = createCall(
+                    WideArithmetic.class,
+                    "compareDecimals",
+                    CastLowering.widenToDecimal(left),
+                    CastLowering.widenToDecimal(right));
             return createCall(Comparisons.class, name, order, 0);
         }
         DataType type = selectCommonType(left, right);

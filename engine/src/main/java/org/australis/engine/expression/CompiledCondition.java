@@ -12,6 +12,7 @@ import org.australis.engine.expression.function.LikePattern;
 import org.australis.engine.expression.function.TextFunctions;
 import org.australis.engine.expression.function.TimestampField;
 import org.australis.engine.expression.function.Transcendentals;
+import org.australis.engine.expression.function.WideArithmetic;
 import org.australis.engine.plan.Expression;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class CompiledCondition {
             StrictMath.class,
             Transcendentals.class,
             Astronomy.class,
+            WideArithmetic.class,
             TextFunctions.class,
             LikePattern.class,
             TimestampField.class);
@@ -113,11 +115,14 @@ public final class CompiledCondition {
 
     /** Returns a cheap necessary condition for {@code ANGULAR_SEPARATION(...) < radius}, or null for any other term. */
     private static @Nullable Term deriveDeclinationBand(Term term) {
-        if (!(isCallOf(term, "isLess") || isCallOf(term, "isLessOrEqual"))
-                || !isCallOf(term.arguments().getFirst(), "computeSeparation")) {
+        if (!isCallOf(term, "isLess") && !isCallOf(term, "isLessOrEqual")) {
             return null;
         }
-        List<Term> coordinates = term.arguments().getFirst().arguments();
+        Term separation = term.arguments().getFirst();
+        if (!isCallOf(separation, "computeCheckedSeparation") && !isCallOf(separation, "computeSeparation")) {
+            return null;
+        }
+        List<Term> coordinates = separation.arguments();
         Term band = Terms.createCall(
                 Astronomy.class,
                 "isWithinBand",

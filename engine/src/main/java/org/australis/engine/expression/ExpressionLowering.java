@@ -4,6 +4,8 @@ import static org.australis.engine.expression.CastLowering.coerce;
 import static org.australis.engine.expression.Terms.createCall;
 import static org.australis.engine.expression.Terms.createCondition;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +25,7 @@ import org.australis.engine.expression.function.TextFunctions;
 import org.australis.engine.expression.function.TimestampField;
 import org.australis.engine.expression.function.TimestampFormat;
 import org.australis.engine.expression.function.Transcendentals;
+import org.australis.engine.expression.function.WideArithmetic;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,10 @@ final class ExpressionLowering {
         if (value == null) {
             return new Term.Null(Terms.getJavaType(type));
         }
+        if (type.isWideDecimal()) {
+            return CastLowering.narrowDecimal(
+                    Terms.createConstant(new BigDecimal(new BigInteger(value), type.scale())), type);
+        }
         return switch (type.kind()) {
             case BOOLEAN -> Terms.createConstant(Long.parseLong(value) != 0);
             case REAL, DOUBLE -> Terms.createConstant(Double.parseDouble(value));
@@ -91,8 +98,8 @@ final class ExpressionLowering {
                 ArithmeticLowering.lowerBinary(function, first, operands.get(1), type);
             case NEGATE, ABS, SIGN, FLOOR, CEIL, ROUND, TRUNCATE ->
                 ArithmeticLowering.lowerUnary(function, operands, type);
-            case GREATEST -> reduceOperands(Comparisons.class, "selectGreatest", operands, type);
-            case LEAST -> reduceOperands(Comparisons.class, "selectLeast", operands, type);
+            case GREATEST -> lowerExtremum("selectGreatest", operands, type);
+            case LEAST -> lowerExtremum("selectLeast", operands, type);
             case SQRT -> library.callMethod(DoubleArithmetic.class, "computeSquareRoot");
             case LN -> library.callMethod(Transcendentals.class, "computeLn");
             case LOG10 -> library.callMethod(Transcendentals.class, "computeLog10");
@@ -101,7 +108,8 @@ final class ExpressionLowering {
             case ACOS -> library.callMethod(Transcendentals.class, "computeAcos");
             case EXP, CBRT, SINH, COSH, TANH, SIN, COS, TAN, ATAN, ATAN2 ->
                 library.callMethod(StrictMath.class, function.name().toLowerCase(Locale.ROOT));
-            case POWER -> library.callMethod(StrictMath.class, "pow");
+            case POWER -> library.callMethod(Transcendentals.class, "computePower");
+            case POWER_V1 -> library.callMethod(StrictMath.class, "pow");
             case DEGREES -> library.callMethod(StrictMath.class, "toDegrees");
             case RADIANS -> library.callMethod(StrictMath.class, "toRadians");
             case CONCAT -> reduceOperands(TextFunctions.class, "concatenate", operands, DataType.VARCHAR);
@@ -127,12 +135,15 @@ final class ExpressionLowering {
             case DATE_FORMAT -> library.callMethod(TimestampFormat.class, "formatTimestamp");
             case LIKE -> lowerLike(appendDefault(operands, 3, ""));
             case EXTRACT -> lowerExtract(first, operands.get(1), type);
-            case ANGULAR_SEPARATION -> library.callMethod(Astronomy.class, "computeSeparation");
+            case ANGULAR_SEPARATION -> library.callMethod(Astronomy.class, "computeCheckedSeparation");
+            case ANGULAR_SEPARATION_V1 -> library.callMethod(Astronomy.class, "computeSeparation");
             case FROM_MJD -> createCall(Astronomy.class, "convertMjd", coerceToText(first), type.precision());
             case TO_MJD -> library.callMethod(Astronomy.class, "convertToMjd");
             case DISPERSION_DELAY -> library.callMethod(Astronomy.class, "computeDispersionDelay");
             case HMS_TO_DEG -> library.callMethod(Sexagesimal.class, "convertHms");
             case DMS_TO_DEG -> library.callMethod(Sexagesimal.class, "convertDms");
+            case HMS_TO_DEG_V1 -> library.callMethod(Sexagesimal.class, "convertHmsIgnoringUnits");
+            case DMS_TO_DEG_V1 -> library.callMethod(Sexagesimal.class, "convertDmsIgnoringUnits");
             case DEG_TO_HMS -> library.callMethod(Sexagesimal.class, "formatHms");
             case DEG_TO_DMS -> library.callMethod(Sexagesimal.class, "formatDms");
             case HEALPIX -> library.callMethod(Healpix.class, "computeIndex");
@@ -172,6 +183,17 @@ final class ExpressionLowering {
 
     private static Term replaceNullByFalse(Term condition) {
         return createCondition(Term.Control.Kind.COALESCE, condition, Terms.createConstant(false));
+    }
+
+    private static Term lowerExtremum(String name, List<Operand> operands, DataType type) {
+        if (!type.isWideDecimal()) {
+            return reduceOperands(Comparisons.class, name, operands, type);
+        }
+        Term result = operands.stream()
+                .map(CastLowering::widenToDecimal)
+                .reduce((left, right) -> createCall(WideArithmetic.class, name, left, right))
+                .orElseThrow();
+        return CastLowering.narrowDecimal(result, type);
     }
 
     private static Term reduceOperands(Class<?> owner, String name, List<Operand> operands, DataType type) {

@@ -18,7 +18,8 @@ final class Terms {
     static Class<?> getJavaType(DataType type) {
         return switch (type.kind()) {
             case BOOLEAN -> boolean.class;
-            case INT, BIGINT, DECIMAL, TIMESTAMP, INTERVAL -> long.class;
+            case INT, BIGINT, TIMESTAMP, INTERVAL -> long.class;
+            case DECIMAL -> type.isWideDecimal() ? Text.class : long.class;
             case REAL, DOUBLE -> double.class;
             case VARCHAR, BINARY, ARRAY -> Text.class;
         };

@@ -79,7 +79,9 @@ record ValueBand(ValueColumn.Pair columns, double lower, double upper) {
 
     /** Returns two columns whose difference is at most the value of {@code expression}, or null. */
     private static ValueColumn.@Nullable Pair matchDistance(Expression expression, int leftCount) {
-        if (!(expression instanceof Expression.Call call) || call.function() != ScalarFunction.ANGULAR_SEPARATION) {
+        if (!(expression instanceof Expression.Call call)
+                || (call.function() != ScalarFunction.ANGULAR_SEPARATION
+                        && call.function() != ScalarFunction.ANGULAR_SEPARATION_V1)) {
             return ValueColumn.Pair.matchDistance(expression, leftCount);
         }
         ValueColumn.Pair pair = ValueColumn.Pair.matchColumns(

@@ -56,7 +56,7 @@ record ValueColumn(int index, double maxMagnitude) {
     static @Nullable ValueColumn matchColumn(Expression expression, int firstIndex) {
         double maxMagnitude = switch (expression.type().kind()) {
             case INT -> 1e9;
-            case DECIMAL -> 4e17;
+            case DECIMAL -> expression.type().isWideDecimal() ? 0 : 4e17;
             case BIGINT, TIMESTAMP -> 4.6e18;
             case DOUBLE -> 1e300;
             default -> 0;

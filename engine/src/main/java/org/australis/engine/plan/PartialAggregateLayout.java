@@ -44,9 +44,12 @@ public final class PartialAggregateLayout {
             return switch (kind) {
                 case ROW_COUNT, NULL_COUNT -> List.of(new Field(name, DataType.BIGINT));
                 case SUM ->
-                    argumentType == PhysicalType.DOUBLE
-                            ? listDoubleSumFields(name)
-                            : List.of(new Field(name, DataType.BIGINT), new Field(name + "_carry", DataType.BIGINT));
+                    switch (argumentType) {
+                        case INT, LONG ->
+                            List.of(new Field(name, DataType.BIGINT), new Field(name + "_carry", DataType.BIGINT));
+                        case DOUBLE -> listDoubleSumFields(name);
+                        case BYTES -> List.of(new Field(name, DataType.BINARY));
+                    };
                 case MIN, MAX -> List.of(new Field(name, getStorageType().withNullable(true)));
                 case DISTINCT_VALUES, SORTED_VALUES -> List.of(new Field(name, DataType.BINARY));
                 case FIRST_VALUE -> List.of(new Field(name, DataType.BINARY.withNullable(true)));

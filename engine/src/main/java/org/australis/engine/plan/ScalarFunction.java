@@ -1,6 +1,14 @@
 package org.australis.engine.plan;
 
-/** The scalar functions. The names are part of the stored plan format. */
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/**
+ * The scalar functions. Their JSON names are part of the stored plan format.
+ *
+ * <p>The result of a JSON name never changes: replicas replay input from different checkpoints, and a query stops if their
+ * output differs. A function whose result changes gets a new JSON name. The planner no longer emits its {@code _V1} constant,
+ * which only stored plans contain.
+ */
 public enum ScalarFunction {
     /** Two or more arguments. */
     AND,
@@ -26,7 +34,7 @@ public enum ScalarFunction {
     COALESCE,
     /**
      * Converts to the call's type. It truncates to INT, BIGINT and TIMESTAMP, and rounds half away from zero to DECIMAL.
-     * As numbers, TIMESTAMP and INTERVAL are nanoseconds.
+     * As numbers, TIMESTAMP and INTERVAL are nanoseconds; only stored plans have such casts.
      */
     CAST,
     /** Numbers, or TIMESTAMP and INTERVAL operands. */
@@ -53,7 +61,11 @@ public enum ScalarFunction {
     GREATEST,
     LEAST,
     SQRT,
+    @JsonProperty("POWER_V2")
     POWER,
+    /** Gives NaN or an infinity outside its domain. */
+    @JsonProperty("POWER")
+    POWER_V1,
     EXP,
     LN,
     LOG10,
@@ -110,11 +122,22 @@ public enum ScalarFunction {
      */
     EXTRACT,
     /** Two right ascension and declination pairs, all in degrees. */
+    @JsonProperty("ANGULAR_SEPARATION_V2")
     ANGULAR_SEPARATION,
+    /** Does not validate the positions. */
+    @JsonProperty("ANGULAR_SEPARATION")
+    ANGULAR_SEPARATION_V1,
     /** Decimal text or a DOUBLE to a TIMESTAMP, rounded once to the precision of the call's type. */
     FROM_MJD,
+    @JsonProperty("HMS_TO_DEG_V2")
     HMS_TO_DEG,
+    @JsonProperty("DMS_TO_DEG_V2")
     DMS_TO_DEG,
+    /** Treats unit symbols as separators, as does DMS_TO_DEG_V1. */
+    @JsonProperty("HMS_TO_DEG")
+    HMS_TO_DEG_V1,
+    @JsonProperty("DMS_TO_DEG")
+    DMS_TO_DEG_V1,
     /** Degrees and an optional count of fractional digits. So is DEG_TO_DMS. */
     DEG_TO_HMS,
     DEG_TO_DMS,

@@ -50,6 +50,7 @@ public final class ExpressionBinder {
     private final SyntaxTree tree;
     private final Scope scope;
     private final @Nullable Function<SqlCall, Expression> aggregateBinder;
+    private @Nullable FieldOperands fieldOperands;
     private int depth;
     private int visitCount;
 
@@ -68,6 +69,14 @@ public final class ExpressionBinder {
     public static Expression bindText(SqlText text, Schema input) {
         SyntaxTree tree = SyntaxTree.parseExpression(text);
         return new ExpressionBinder(tree, Scope.fromSchema("", input)).bindExpression(tree.getRoot());
+    }
+
+    /** Binds an expression over the text fields of an input record, for a column of {@code columnType}. */
+    public static Expression bindAssignment(SqlText text, Schema fields, DataType columnType) {
+        SyntaxTree tree = SyntaxTree.parseExpression(text);
+        ExpressionBinder binder = new ExpressionBinder(tree, Scope.fromSchema("", fields));
+        binder.fieldOperands = new FieldOperands(columnType);
+        return binder.bindExpression(tree.getRoot());
     }
 
     static String getFunctionName(SqlCall call) {
@@ -145,7 +154,10 @@ public final class ExpressionBinder {
     /** Binds a constant number of rows. */
     int bindRowOffset(SqlNode node, String description) {
         BigDecimal number = Literals.findExactNumber(bindExpression(node));
-        if (number == null || number.scale() != 0 || number.signum() < 0 || number.longValue() > MAX_ROW_OFFSET) {
+        if (number == null
+                || number.scale() != 0
+                || number.signum() < 0
+                || number.compareTo(BigDecimal.valueOf(MAX_ROW_OFFSET)) > 0) {
             throw tree.createError(node, description + " must be a constant integer from 0 to " + MAX_ROW_OFFSET);
         }
         return number.intValue();
@@ -196,6 +208,7 @@ public final class ExpressionBinder {
             throw position.createError(
                     "DISTINCT and ALL are not supported in a call of " + name + "; remove the keyword");
         }
+        refuseAmbiguousPrecedence(call);
         return switch (call.getKind()) {
             case CAST, SAFE_CAST -> bindCast(call, position);
             case AND, OR -> bindFunction(name, flattenChain(call, call.getKind()), position);
@@ -213,6 +226,23 @@ public final class ExpressionBinder {
         };
     }
 
+    /** Calcite and Flink give || the precedence of *. PostgreSQL and DuckDB put it below +. */
+    private void refuseAmbiguousPrecedence(SqlCall call) {
+        if (!call.isA(SqlKind.BINARY_ARITHMETIC)) {
+            return;
+        }
+        for (SqlNode operand : call.getOperandList()) {
+            if (operand instanceof SqlCall inner
+                    && getFunctionName(inner).equals("||")
+                    && tree.computeParenthesisDepth(inner) == tree.computeParenthesisDepth(call)) {
+                throw tree.createError(
+                        call,
+                        "the precedence of || and " + getFunctionName(call)
+                                + " differs between SQL dialects; add parentheses, as in 'cell-' || (x + 1)");
+            }
+        }
+    }
+
     private Expression bindFunction(String name, List<SqlNode> operands, Position position) {
         position.locateErrors(() -> FunctionTable.requireFunction(name));
         List<Expression> arguments = new ArrayList<>();
@@ -221,7 +251,11 @@ public final class ExpressionBinder {
                 arguments.add(bindExpression(item));
             }
         }
-        return position.locateErrors(() -> FunctionTable.bindCall(name, List.copyOf(arguments)));
+        return position.locateErrors(() -> FunctionTable.bindCall(
+                name,
+                fieldOperands == null
+                        ? List.copyOf(arguments)
+                        : fieldOperands.convertArguments(name, operands, arguments)));
     }
 
     private Expression bindCast(SqlCall cast, Position position) {

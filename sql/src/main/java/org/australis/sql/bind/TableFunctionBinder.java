@@ -24,7 +24,6 @@ import org.australis.sql.logical.Selection;
 import org.australis.sql.logical.Types;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
-import org.australis.sql.syntax.TypeParser;
 
 /** Binds one call of TUMBLE, HOP, CUMULATE, SESSION, CLUSTER or THROTTLE. */
 final class TableFunctionBinder {
@@ -82,6 +81,12 @@ final class TableFunctionBinder {
                     "the value column of CLUSTER must be a number, but is " + value.type()
                             + "; use PARTITION BY to require equal values");
         }
+        if (value.type().isWideDecimal()) {
+            throw tree.createError(
+                    valueNode,
+                    "the value column of CLUSTER is " + value.type()
+                            + "; cast it to a DOUBLE, or to a DECIMAL of at most 18 digits");
+        }
         SqlNode toleranceNode = arguments.getArgument("TOLERANCE");
         if (!(toleranceNode instanceof SqlNumericLiteral literal)
                 || literal.getValueAs(BigDecimal.class).signum() < 0) {
@@ -93,7 +98,7 @@ final class TableFunctionBinder {
                 Types.isExact(value.type()) ? number.setScale(value.type().scale(), RoundingMode.DOWN) : number;
         DataType type = switch (value.type().kind()) {
             case INT, BIGINT -> DataType.BIGINT;
-            case DECIMAL -> Types.createDecimal(TypeParser.MAX_DECIMAL_PRECISION - limit.scale(), limit.scale());
+            case DECIMAL -> Types.createDecimal(DataType.MAX_NARROW_PRECISION - limit.scale(), limit.scale());
             default -> DataType.DOUBLE;
         };
         Expression.Literal tolerance =

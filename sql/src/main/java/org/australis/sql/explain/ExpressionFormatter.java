@@ -1,5 +1,7 @@
 package org.australis.sql.explain;
 
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.australis.core.schema.Schema;
@@ -31,6 +33,7 @@ public final class ExpressionFormatter {
         return switch (literal.type().kind()) {
             case VARCHAR, BINARY -> "'" + value.replace("'", "''") + "'";
             case REAL, DOUBLE, ARRAY -> value;
+            case DECIMAL -> new BigDecimal(new BigInteger(value), literal.type().scale()).toPlainString();
             case INTERVAL -> Durations.formatDuration(Long.parseLong(value));
             default -> Values.formatObject(Values.decodeInteger(literal.type(), Long.parseLong(value)));
         };

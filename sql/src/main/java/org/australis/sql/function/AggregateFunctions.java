@@ -15,7 +15,6 @@ import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Relation.Ordering;
 import org.australis.sql.logical.Types;
-import org.australis.sql.syntax.TypeParser;
 
 /** The aggregate functions and their result types. */
 public final class AggregateFunctions {
@@ -142,7 +141,7 @@ public final class AggregateFunctions {
         } else if (Types.isInteger(argument)) {
             type = DataType.BIGINT;
         } else {
-            type = new DataType(DataType.Kind.DECIMAL, TypeParser.MAX_DECIMAL_PRECISION, argument.scale(), true);
+            type = Types.createDecimal(DataType.MAX_WIDE_PRECISION, argument.scale(), argument);
         }
         return type.withNullable(true);
     }

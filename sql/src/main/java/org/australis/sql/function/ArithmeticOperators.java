@@ -15,6 +15,8 @@ import org.australis.sql.logical.Types;
 
 /** The arithmetic operators on numbers, timestamps and intervals. Constant intervals are folded, for time analysis. */
 final class ArithmeticOperators {
+    private static final int MIN_SCALE_OF_ROUNDED_PRODUCT = 18;
+
     private ArithmeticOperators() {}
 
     static void registerFunctions(FunctionTable table) {
@@ -109,17 +111,21 @@ final class ArithmeticOperators {
         DataType type = Types.findCommonType(left, right);
         if (type.kind() == Kind.DECIMAL) {
             type = switch (function) {
-                case ADD, SUBTRACT -> Types.createDecimal(Types.countIntegerDigits(type) + 1, type.scale());
-                case MULTIPLY ->
-                    Types.createDecimal(
-                            Types.countIntegerDigits(left) + Types.countIntegerDigits(right),
-                            left.scale() + right.scale());
-                case DIVIDE -> DataType.DOUBLE;
+                case ADD, SUBTRACT -> Types.createDecimal(Types.countIntegerDigits(type) + 1, type.scale(), type);
+                case MULTIPLY -> deriveProductType(left, right);
+                case DIVIDE -> type.isArbitraryDecimal() ? type : DataType.DOUBLE;
                 default -> type;
             };
         }
         return createCall(
                 function, type, type.kind() == Kind.DOUBLE ? arguments.mapAll(arguments::getDouble) : operands);
+    }
+
+    /** A product that needs more than 38 digits is rounded, but not to fewer than 18 fractional digits. */
+    private static DataType deriveProductType(DataType left, DataType right) {
+        int integerDigitCount = Types.countIntegerDigits(left) + Types.countIntegerDigits(right);
+        int maxScale = Math.max(DataType.MAX_WIDE_PRECISION - integerDigitCount, MIN_SCALE_OF_ROUNDED_PRODUCT);
+        return Types.createDecimal(integerDigitCount, Math.min(left.scale() + right.scale(), maxScale), left, right);
     }
 
     private static boolean isTemporal(Expression value) {

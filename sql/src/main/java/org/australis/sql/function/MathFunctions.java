@@ -10,7 +10,6 @@ import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Types;
-import org.australis.sql.syntax.TypeParser;
 
 /** Mathematical functions. */
 final class MathFunctions {
@@ -89,7 +88,10 @@ final class MathFunctions {
         if (type.kind() != DataType.Kind.DECIMAL) {
             return type;
         }
-        int precision = Math.min(Types.countIntegerDigits(type) + 1 + scale, TypeParser.MAX_DECIMAL_PRECISION);
+        if (type.isWideDecimal()) {
+            return Types.createDecimal(Types.countIntegerDigits(type) + 1, scale, type);
+        }
+        int precision = Math.min(Types.countIntegerDigits(type) + 1 + scale, DataType.MAX_NARROW_PRECISION);
         return new DataType(DataType.Kind.DECIMAL, precision, scale, true);
     }
 }

@@ -1,14 +1,15 @@
 package org.australis.sql.logical;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.OptionalLong;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.DataType;
 import org.australis.core.value.Values;
+import org.australis.core.value.WideDecimals;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Expression.Literal;
-import org.australis.sql.syntax.TypeParser;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and reads literals. */
@@ -40,7 +41,7 @@ public final class Literals {
             return new Literal(value.toString(), bitLength < Integer.SIZE ? DataType.INT : DataType.BIGINT);
         }
         int precision = Math.max(value.precision(), value.scale());
-        if (value.scale() < 0 || precision > TypeParser.MAX_DECIMAL_PRECISION) {
+        if (value.scale() < 0 || precision > DataType.MAX_WIDE_PRECISION) {
             return parseLiteral(value.toString(), DataType.DOUBLE);
         }
         return new Literal(
@@ -55,7 +56,8 @@ public final class Literals {
             case Column.Ints ints -> Integer.toString(ints.values()[0]);
             case Column.Longs longs -> Long.toString(longs.values()[0]);
             case Column.Doubles doubles -> Double.toString(doubles.values()[0]);
-            case Column.Bytes bytes -> bytes.getString(0);
+            case Column.Bytes bytes ->
+                type.isWideDecimal() ? WideDecimals.readUnscaled(bytes, 0).toString() : bytes.getString(0);
         };
         return new Literal(value, type.withNullable(false));
     }
@@ -74,7 +76,7 @@ public final class Literals {
     /** Returns the value of a non-null INT, BIGINT or DECIMAL literal, or null for any other expression. */
     public static @Nullable BigDecimal findExactNumber(Expression expression) {
         if (expression instanceof Literal(String value, DataType type) && value != null && Types.isExact(type)) {
-            return BigDecimal.valueOf(Long.parseLong(value), type.scale());
+            return new BigDecimal(new BigInteger(value), type.scale());
         }
         return null;
     }

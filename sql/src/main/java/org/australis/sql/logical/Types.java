@@ -1,19 +1,20 @@
 package org.australis.sql.logical;
 
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.DataType.Kind;
 import org.australis.core.schema.PhysicalType;
+import org.australis.core.value.NumberParser;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
-import org.australis.sql.syntax.TypeParser;
 
 /** The rules for combining and converting types. Errors carry no position. */
 public final class Types {
-    /** A DECIMAL that needs more than 18 digits keeps its scale up to this one. Above it, it becomes a DOUBLE. */
+    /** Up to this scale, 18 digits leave room for at least 12 integer digits, so a result stays in 64 bits. */
     private static final int MAX_SCALE_OF_CAPPED_DECIMAL = 6;
 
     private Types() {}
@@ -35,16 +36,22 @@ public final class Types {
         return switch (type.kind()) {
             case INT -> 10;
             case BIGINT -> 19;
-            default -> type.precision() - type.scale();
+            default -> Math.min(type.precision(), DataType.MAX_WIDE_PRECISION) - type.scale();
         };
     }
 
-    public static DataType createDecimal(int integerDigitCount, int scale) {
-        int precision = Math.max(1, integerDigitCount + scale);
-        if (precision > TypeParser.MAX_DECIMAL_PRECISION && scale > MAX_SCALE_OF_CAPPED_DECIMAL) {
-            return DataType.DOUBLE;
+    /**
+     * Returns the DECIMAL for a result of {@code operands} that needs these digits. If its precision is capped, a value that
+     * overflows is a failure.
+     */
+    public static DataType createDecimal(int integerDigitCount, int scale, DataType... operands) {
+        if (Arrays.stream(operands).anyMatch(DataType::isArbitraryDecimal)) {
+            return DataType.ARBITRARY_DECIMAL;
         }
-        return new DataType(Kind.DECIMAL, Math.min(precision, TypeParser.MAX_DECIMAL_PRECISION), scale, false);
+        boolean isWide =
+                scale > MAX_SCALE_OF_CAPPED_DECIMAL || Arrays.stream(operands).anyMatch(DataType::isWideDecimal);
+        int maxPrecision = isWide ? DataType.MAX_WIDE_PRECISION : DataType.MAX_NARROW_PRECISION;
+        return new DataType(Kind.DECIMAL, Math.clamp((long) integerDigitCount + scale, 1, maxPrecision), scale, false);
     }
 
     public static DataType findCommonType(DataType first, DataType second) {
@@ -62,7 +69,9 @@ public final class Types {
         } else {
             common = createDecimal(
                     Math.max(countIntegerDigits(first), countIntegerDigits(second)),
-                    Math.max(first.scale(), second.scale()));
+                    Math.max(first.scale(), second.scale()),
+                    first,
+                    second);
         }
         return common.withNullable(first.nullable() || second.nullable());
     }
@@ -76,6 +85,18 @@ public final class Types {
                 .orElse(DataType.VARCHAR);
         if (common.kind() == Kind.TIMESTAMP && typed.size() < values.size()) {
             common = DataType.TIMESTAMP;
+        }
+        for (Expression value : values) {
+            String text = Literals.findText(value);
+            if (text != null && common.kind() == Kind.DECIMAL) {
+                int scale = NumberParser.parseDecimal(text, common.toString())
+                        .stripTrailingZeros()
+                        .scale();
+                common = createDecimal(
+                        countIntegerDigits(common),
+                        Math.clamp(scale, common.scale(), DataType.MAX_WIDE_PRECISION),
+                        common);
+            }
         }
         return common.withNullable(
                 values.stream().anyMatch(value -> value.type().nullable()));
@@ -103,6 +124,9 @@ public final class Types {
         if (Literals.isNull(value)) {
             return new Expression.Literal(null, target.withNullable(true));
         }
+        if (target.isArbitraryDecimal()) {
+            return new Expression.Call(ScalarFunction.CAST, List.of(value), DataType.ARBITRARY_DECIMAL);
+        }
         String text = Literals.findText(value);
         if (text != null && target.kind() == Kind.TIMESTAMP) {
             return castValue(Literals.parseLiteral(text, DataType.TIMESTAMP), target);
@@ -115,7 +139,8 @@ public final class Types {
             return Literals.parseLiteral(number.toString(), target);
         }
         if (!isConvertible(source, target) && !isConvertible(target, source)) {
-            throw AustralisException.invalid("cannot cast " + source + " to " + target);
+            throw AustralisException.invalid(
+                    "cannot cast " + source + " to " + target + suggestConversion(source, target));
         }
         return new Expression.Call(ScalarFunction.CAST, List.of(value), target.withNullable(true));
     }
@@ -124,7 +149,18 @@ public final class Types {
         return first.kind() == second.kind()
                 || first.kind() == Kind.VARCHAR
                 || (isNumeric(first) && isNumeric(second))
-                || (isInteger(first) && second.kind() == Kind.BOOLEAN)
-                || (first.kind() == Kind.BIGINT && (second.kind() == Kind.TIMESTAMP || second.kind() == Kind.INTERVAL));
+                || (isInteger(first) && second.kind() == Kind.BOOLEAN);
+    }
+
+    private static String suggestConversion(DataType source, DataType target) {
+        if (isNumeric(source) && target.kind() == Kind.TIMESTAMP) {
+            return ": a number has no unit; use TO_TIMESTAMP(seconds), TO_TIMESTAMP(milliseconds * 0.001) or FROM_MJD(mjd)";
+        }
+        if (source.kind() == Kind.TIMESTAMP && isNumeric(target)) {
+            return ": a number has no unit; use TIMESTAMPDIFF(MILLISECOND, DATE '1970-01-01', ts) or TO_MJD(ts)";
+        }
+        return source.kind() == Kind.INTERVAL && isNumeric(target)
+                ? ": a number has no unit; divide it by a unit, such as INTERVAL '1' SECOND"
+                : "";
     }
 }

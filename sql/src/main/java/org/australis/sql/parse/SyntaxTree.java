@@ -1,5 +1,6 @@
 package org.australis.sql.parse;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,9 @@ public final class SyntaxTree {
             .withConformance(SqlConformanceEnum.LENIENT);
 
     private final List<Token> tokensByLine;
+    /** A parenthesis has the depth of the tokens that it encloses. */
+    private final int[] depthsByLine;
+
     private final SqlNode root;
 
     private SyntaxTree(SqlText source, boolean isQuery) {
@@ -33,6 +37,12 @@ public final class SyntaxTree {
         tokensByLine = rewritten.tokensByLine();
         if (tokensByLine.size() == 1) {
             throw source.start().createError("the SQL text is empty");
+        }
+        depthsByLine = new int[tokensByLine.size()];
+        for (int line = 0, depth = 0; line < depthsByLine.length; line++) {
+            depth += tokensByLine.get(line).matches("(") ? 1 : 0;
+            depthsByLine[line] = depth;
+            depth -= tokensByLine.get(line).matches(")") ? 1 : 0;
         }
         SqlParser parser = SqlParser.create(rewritten.text(), CONFIG);
         try {
@@ -61,6 +71,14 @@ public final class SyntaxTree {
     /** Returns whether the source token at the position of {@code node} is {@code keyword}. */
     public boolean beginsWith(SqlNode node, String keyword) {
         return getToken(node.getParserPosition()).matches(keyword);
+    }
+
+    /** Returns how many pairs of parentheses enclose the operator of the infix call {@code node}. */
+    public int computeParenthesisDepth(SqlNode node) {
+        SqlParserPos span = node.getParserPosition();
+        return Arrays.stream(depthsByLine, span.getLineNum() - 1, span.getEndLineNum())
+                .min()
+                .orElseThrow();
     }
 
     public AustralisException createError(SqlNode node, String cause) {

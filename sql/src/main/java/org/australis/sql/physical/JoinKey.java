@@ -21,11 +21,8 @@ record JoinKey(Expression left, Expression right) {
             Expression right = operands.getLast();
             if (isOnSide(left, leftCount, true) && isOnSide(right, leftCount, false)) {
                 DataType type = Types.findCommonType(left.type(), right.type());
-                boolean losesDigits = Types.isExact(left.type()) && Types.isExact(right.type()) && !Types.isExact(type);
-                return losesDigits
-                        ? null
-                        : new JoinKey(
-                                convertKey(left, type), convertKey(Expressions.shiftColumns(right, -leftCount), type));
+                return new JoinKey(
+                        convertKey(left, type), convertKey(Expressions.shiftColumns(right, -leftCount), type));
             }
         }
         return null;
@@ -38,7 +35,9 @@ record JoinKey(Expression left, Expression right) {
     }
 
     private static Expression convertKey(Expression key, DataType type) {
-        return key.type().kind() == type.kind() && key.type().scale() == type.scale()
+        return key.type().kind() == type.kind()
+                        && key.type().scale() == type.scale()
+                        && key.type().physicalType() == type.physicalType()
                 ? key
                 : Types.castValue(key, type);
     }

@@ -5,7 +5,7 @@ import org.australis.core.value.Values;
 
 /** Parses type names. The types that it returns are nullable. */
 public final class TypeParser {
-    public static final int MAX_DECIMAL_PRECISION = 18;
+
     private static final int DEFAULT_TIMESTAMP_PRECISION = 6;
 
     private TypeParser() {}
@@ -18,7 +18,9 @@ public final class TypeParser {
         if (cursor.acceptTokens("FLOAT")) {
             return DataType.DOUBLE.withNullable(true);
         }
-        DataType type = cursor.acceptTokens("CHAR") ? DataType.VARCHAR.withNullable(true) : parseExactType(cursor);
+        DataType type = cursor.acceptTokens("CHAR")
+                ? DataType.VARCHAR.withNullable(true)
+                : parseType(cursor, DataType.MAX_NARROW_PRECISION);
         if (type.kind() == DataType.Kind.VARCHAR && cursor.acceptTokens("(")) {
             readParameter(cursor, "length", 1, Integer.MAX_VALUE);
             cursor.expectToken(")");
@@ -28,6 +30,10 @@ public final class TypeParser {
 
     /** Parses a type that the engine represents exactly, as the target of a CAST must be. */
     public static DataType parseExactType(TokenCursor cursor) {
+        return parseType(cursor, DataType.MAX_WIDE_PRECISION);
+    }
+
+    private static DataType parseType(TokenCursor cursor, int maxDecimalPrecision) {
         Token name = cursor.readIdentifier("a type");
         DataType type = switch (name.getUpperCaseText()) {
             case "BOOLEAN" -> DataType.BOOLEAN;
@@ -39,7 +45,7 @@ public final class TypeParser {
                 yield DataType.DOUBLE;
             }
             case "VARCHAR", "STRING", "TEXT" -> DataType.VARCHAR;
-            case "DECIMAL", "NUMERIC" -> parseDecimalParameters(cursor);
+            case "DECIMAL", "NUMERIC" -> parseDecimalParameters(cursor, maxDecimalPrecision);
             case "TIMESTAMP" -> parseTimestampParameters(cursor);
             default ->
                 throw name.position()
@@ -49,11 +55,11 @@ public final class TypeParser {
         return type.withNullable(true);
     }
 
-    private static DataType parseDecimalParameters(TokenCursor cursor) {
+    private static DataType parseDecimalParameters(TokenCursor cursor, int maxPrecision) {
         int precision = 10;
         int scale = 0;
         if (cursor.acceptTokens("(")) {
-            precision = readParameter(cursor, "precision", 1, MAX_DECIMAL_PRECISION);
+            precision = readParameter(cursor, "precision", 1, maxPrecision);
             scale = cursor.acceptTokens(",") ? readParameter(cursor, "scale", 0, precision) : 0;
             cursor.expectToken(")");
         }

@@ -17,6 +17,13 @@ public final class Astronomy {
 
     private Astronomy() {}
 
+    public static double computeCheckedSeparation(double ra1, double decl1, double ra2, double decl2)
+            throws EvaluationException {
+        checkPosition(ra1, decl1);
+        checkPosition(ra2, decl2);
+        return computeSeparation(ra1, decl1, ra2, decl2);
+    }
+
     /**
      * Returns the great-circle distance. The haversine loses precision near 180 degrees, so beyond 90 degrees the distance
      * to the antipode is computed instead.

@@ -1,5 +1,6 @@
 package org.australis.engine.expression.function;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -16,6 +17,24 @@ public final class Sexagesimal {
     private static final Pattern SEXAGESIMAL = Pattern.compile("([+\\-\u2212]?) ?(\\d{1,3})"
             + "(?:[:hd\u00b0\\s]{1,3}(\\d{1,2})(?:[:m'\u2032\\s]{1,3}(\\d{1,2}))?)?(\\.\\d*)?"
             + "[:hdms'\"\u00b0\u2032\u2033]?");
+
+    /** The unit of the first field. */
+    private enum Unit {
+        HOUR(15, "hh:mm:ss.s", "h", "m", "s"),
+        DEGREE(1, "+dd:mm:ss.s", "d\u00b0", "m'\u2032", "s\"\u2033");
+
+        final int degrees;
+        final String format;
+
+        @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+        final List<String> symbolsByField;
+
+        Unit(int degrees, String format, String... symbolsByField) {
+            this.degrees = degrees;
+            this.format = format;
+            this.symbolsByField = List.of(symbolsByField);
+        }
+    }
 
     private Sexagesimal() {}
 
@@ -44,30 +63,60 @@ public final class Sexagesimal {
     }
 
     public static double convertHms(Text text) throws EvaluationException {
-        return 15 * parseSexagesimal(text.toString(), 24, "hh:mm:ss.s");
+        return parseDegrees(text.toString(), Unit.HOUR, true);
     }
 
     public static double convertDms(Text text) throws EvaluationException {
-        return parseSexagesimal(text.toString(), 360, "+dd:mm:ss.s");
+        return parseDegrees(text.toString(), Unit.DEGREE, true);
     }
 
-    private static double parseSexagesimal(String text, int maximum, String format) throws EvaluationException {
+    public static double convertHmsIgnoringUnits(Text text) throws EvaluationException {
+        return parseDegrees(text.toString(), Unit.HOUR, false);
+    }
+
+    public static double convertDmsIgnoringUnits(Text text) throws EvaluationException {
+        return parseDegrees(text.toString(), Unit.DEGREE, false);
+    }
+
+    private static double parseDegrees(String text, Unit defaultUnit, boolean readsUnits) throws EvaluationException {
         double[] canonicalFields = parseCanonicalFields(text);
         if (canonicalFields != null) {
-            return combineFields(text, canonicalFields, text.startsWith("-"), maximum);
+            return combineFields(text, canonicalFields, text.startsWith("-"), defaultUnit);
         }
         Matcher matcher = SEXAGESIMAL.matcher(text.strip());
         if (!matcher.matches()) {
-            throw new EvaluationException(Values.quoteText(text) + " is not a coordinate of the form " + format);
+            throw new EvaluationException(
+                    Values.quoteText(text) + " is not a coordinate of the form " + defaultUnit.format);
         }
         double[] fields = new double[3];
+        Unit unit = defaultUnit;
         for (int index = 0; index < fields.length && matcher.group(index + 2) != null; index++) {
             boolean isLast = index == fields.length - 1 || matcher.group(index + 3) == null;
             String fraction = isLast ? Objects.requireNonNullElse(matcher.group(5), "") : "";
             fields[index] = NumberParser.parseDouble(matcher.group(index + 2) + fraction);
+            String symbol = text.strip()
+                    .substring(
+                            matcher.end(index + 2) + fraction.length(),
+                            isLast ? matcher.end() : matcher.start(index + 3))
+                    .replace(":", "")
+                    .strip();
+            if (readsUnits && !symbol.isEmpty()) {
+                unit = resolveUnit(text, index, symbol, unit);
+            }
         }
         return combineFields(
-                text, fields, !matcher.group(1).isEmpty() && !matcher.group(1).equals("+"), maximum);
+                text, fields, !matcher.group(1).isEmpty() && !matcher.group(1).equals("+"), unit);
+    }
+
+    /** The symbol of the first field selects the unit. That of a later field must belong to {@code unit}. */
+    private static Unit resolveUnit(String text, int fieldIndex, String symbol, Unit unit) throws EvaluationException {
+        for (Unit candidate : fieldIndex == 0 ? List.of(Unit.values()) : List.of(unit)) {
+            if (symbol.length() == 1 && candidate.symbolsByField.get(fieldIndex).contains(symbol)) {
+                return candidate;
+            }
+        }
+        throw new EvaluationException("field " + (fieldIndex + 1) + " of coordinate " + Values.quoteText(text)
+                + " has the unit " + Values.quoteText(symbol) + "; expected the form 12h30m00s or 12d30m00s");
     }
 
     /** Parses {@code [+-]d[d]:m[m]:s[s][.fraction]} without the regular expression. Returns null for any other form. */
@@ -96,15 +145,16 @@ public final class Sexagesimal {
         return fields;
     }
 
-    private static double combineFields(String text, double[] fields, boolean isNegative, int maximum)
+    private static double combineFields(String text, double[] fields, boolean isNegative, Unit unit)
             throws EvaluationException {
+        int maximum = 360 / unit.degrees;
         double magnitude = fields[0] + fields[1] / 60 + fields[2] / 3600;
         // Catalogues that round 59.96 seconds print 60.0.
         if (magnitude > maximum || fields[1] > 60 || fields[2] > 60) {
             throw new EvaluationException("coordinate " + Values.quoteText(text) + " is out of range: its fields are "
                     + "at most " + maximum + ", 60 and 60");
         }
-        return isNegative ? -magnitude : magnitude;
+        return unit.degrees * (isNegative ? -magnitude : magnitude);
     }
 
     private static long computeUnitsPerSecond(long digitCount) throws EvaluationException {

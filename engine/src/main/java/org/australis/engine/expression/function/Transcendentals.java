@@ -26,6 +26,13 @@ public final class Transcendentals {
         return StrictMath.acos(checkDomain("ACOS", value, Math.abs(value) > 1));
     }
 
+    public static double computePower(double base, double exponent) throws EvaluationException {
+        if ((base == 0 && exponent < 0) || (base < 0 && Math.floor(exponent) < exponent)) {
+            throw new EvaluationException("(" + base + ", " + exponent + ") is outside the domain of POWER");
+        }
+        return StrictMath.pow(base, exponent);
+    }
+
     private static double checkDomain(String function, double value, boolean isOutside) throws EvaluationException {
         if (isOutside) {
             throw new EvaluationException(value + " is outside the domain of " + function);
