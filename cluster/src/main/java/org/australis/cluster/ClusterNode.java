@@ -21,11 +21,14 @@ import org.australis.cluster.placement.RegionTopology;
 import org.australis.cluster.placement.ReplicaReplacer;
 import org.australis.cluster.security.TokenService;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.storage.FileFormats;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
 
 /** Assembles the services of one node on its endpoint. Use it on the event loop. */
 public final class ClusterNode {
+    private static final List<String> STORAGE_DIRECTORIES = List.of("catalog", "ingest", "fragments");
+
     private final Endpoint endpoint;
     private final LongSupplier heapUsedBytes;
     private final ReplicatedCatalog catalog;
@@ -40,6 +43,7 @@ public final class ClusterNode {
 
     /** Reads the node's copy of the catalog from its storage. */
     public ClusterNode(Endpoint endpoint, LongSupplier heapUsedBytes) {
+        STORAGE_DIRECTORIES.forEach(directory -> FileFormats.requireReadable(endpoint.storage(), directory));
         this.endpoint = endpoint;
         this.heapUsedBytes = heapUsedBytes;
         this.catalog = new ReplicatedCatalog(endpoint);

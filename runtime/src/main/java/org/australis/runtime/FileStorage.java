@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,6 +66,16 @@ final class FileStorage implements Storage, AutoCloseable {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot list " + resolve(directory), exception);
         }
+    }
+
+    @Override
+    public List<String> listFiles(String directory) {
+        List<String> paths = new ArrayList<>();
+        for (String name : list(directory)) {
+            String path = directory + "/" + name;
+            paths.addAll(Files.isDirectory(resolve(path)) ? listFiles(path) : List.of(path));
+        }
+        return paths.stream().sorted().toList();
     }
 
     @Override

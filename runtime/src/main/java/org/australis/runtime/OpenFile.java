@@ -66,6 +66,13 @@ final class OpenFile {
         }
     }
 
+    private void writeAt(long position, byte[] bytes, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+            int count = Math.min(length - done, MAX_TRANSFER_BYTES);
+            done += channel.write(ByteBuffer.wrap(bytes, offset + done, count), position + done);
+        }
+    }
+
     private void startSync() {
         if (syncing) {
             return;
@@ -108,14 +115,24 @@ final class OpenFile {
             Objects.checkFromIndexSize(offset, length, bytes.length);
             contentDirty = true;
             try {
-                for (int done = 0; done < length; ) {
-                    int count = Math.min(length - done, MAX_TRANSFER_BYTES);
-                    done += channel.write(ByteBuffer.wrap(bytes, offset + done, count), size + done);
-                }
+                writeAt(size, bytes, offset, length);
                 size += length;
             } catch (IOException exception) {
                 truncate(size);
                 throw new UncheckedIOException("cannot append " + length + " bytes to " + path, exception);
+            }
+        }
+
+        @Override
+        public void overwrite(long position, byte[] bytes) {
+            requireOpen();
+            Objects.checkFromIndexSize(position, bytes.length, size);
+            contentDirty = true;
+            try {
+                writeAt(position, bytes, 0, bytes.length);
+            } catch (IOException exception) {
+                throw new UncheckedIOException(
+                        "cannot write " + bytes.length + " bytes at position " + position + " of " + path, exception);
             }
         }
 

@@ -103,9 +103,9 @@ public final class NodeServer implements AutoCloseable {
     }
 
     private static ClusterNode startClusterNode(Endpoint endpoint) {
+        ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
         SourceSender.deleteSpools(endpoint.storage());
         QuerySubscription.deleteSpools(endpoint.storage());
-        ClusterNode node = new ClusterNode(endpoint, NodeMetrics::getHeapUsedBytes);
         var _ = node.awaitFirstScan().thenRun(HeapPreToucher::startIfEnabled);
         node.start();
         return node;

@@ -23,19 +23,44 @@ final class FileContent {
     /** The ascending ranges that a failed sync has marked clean. They exist only in the page cache. */
     private final List<Range> unwrittenRanges = new ArrayList<>();
 
+    /** The overwrites that no sync has covered yet, oldest first. */
+    private final List<Overwrite> dirtyOverwrites = new ArrayList<>();
+    /** The overwrites that a failed sync has marked clean, oldest first. */
+    private final List<Overwrite> unwrittenOverwrites = new ArrayList<>();
+
+    private long overwriteCount;
+
     private record Range(int start, int end) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // Overwrites are never compared.
+    private record Overwrite(long number, int start, byte[] previousBytes) {
+        int getEnd() {
+            return start + previousBytes.length;
+        }
+
+        /** Restores the previous bytes in {@code target}, which holds the file's bytes from {@code offset} on. */
+        void undo(byte[] target, int offset) {
+            int from = Math.max(start, offset);
+            int to = Math.min(getEnd(), offset + target.length);
+            if (from < to) {
+                System.arraycopy(previousBytes, from - start, target, from - offset, to - from);
+            }
+        }
+    }
 
     /** A sync in progress, of the content at the time of its request. */
     final class PendingSync {
         private int syncedSize = size;
         private final int syncedTruncationCount = truncationCount;
+        private final long syncedOverwriteCount = overwriteCount;
 
         boolean hasDirtyBytes() {
-            return syncedSize > getCleanSize();
+            return syncedSize > getCleanSize() || dirtyOverwrites.stream().anyMatch(this::covers);
         }
 
         void complete() {
             pendingSyncs.remove(this);
+            dirtyOverwrites.removeIf(this::covers);
             durableSize = Math.max(durableSize, syncedSize);
             if (syncedTruncationCount == truncationCount || syncedSize > 0) {
                 contentBeforeTruncation = null;
@@ -45,7 +70,15 @@ final class FileContent {
         /** Marks the dirty bytes clean without writing them, as Linux does. */
         void fail() {
             pendingSyncs.remove(this);
-            unwrittenRanges.add(new Range(getCleanSize(), syncedSize));
+            if (syncedSize > getCleanSize()) {
+                unwrittenRanges.add(new Range(getCleanSize(), syncedSize));
+            }
+            dirtyOverwrites.stream().filter(this::covers).forEach(unwrittenOverwrites::add);
+            dirtyOverwrites.removeIf(this::covers);
+        }
+
+        private boolean covers(Overwrite overwrite) {
+            return overwrite.number() < syncedOverwriteCount;
         }
     }
 
@@ -59,6 +92,27 @@ final class FileContent {
         }
         System.arraycopy(source, offset, bytes, size, length);
         size += length;
+    }
+
+    /** Makes the range dirty, also where a failed sync has marked it clean. */
+    void overwrite(int start, byte[] source) {
+        int end = Objects.checkFromIndexSize(start, source.length, size) + source.length;
+        byte[] previousBytes = Arrays.copyOfRange(bytes, start, end);
+        unwrittenOverwrites.reversed().forEach(overwrite -> overwrite.undo(previousBytes, start));
+        unwrittenOverwrites.removeIf(overwrite -> overwrite.start() >= start && overwrite.getEnd() <= end);
+        List<Range> ranges = List.copyOf(unwrittenRanges);
+        unwrittenRanges.clear();
+        for (Range range : ranges) {
+            int from = Math.clamp(start, range.start(), range.end());
+            int to = Math.clamp(end, range.start(), range.end());
+            if (from < to) {
+                Arrays.fill(previousBytes, from - start, to - start, (byte) 0);
+            }
+            unwrittenRanges.addAll(List.of(new Range(range.start(), from), new Range(to, range.end())));
+        }
+        unwrittenRanges.removeIf(range -> range.start() >= range.end());
+        dirtyOverwrites.add(new Overwrite(overwriteCount++, start, previousBytes));
+        System.arraycopy(source, 0, bytes, start, source.length);
     }
 
     void read(long position, byte[] target, int offset, int length) {
@@ -80,6 +134,8 @@ final class FileContent {
         size = (int) newSize;
         durableSize = Math.min(durableSize, size);
         truncationCount++;
+        dirtyOverwrites.removeIf(overwrite -> overwrite.getEnd() > size);
+        unwrittenOverwrites.removeIf(overwrite -> overwrite.getEnd() > size);
         pendingSyncs.forEach(sync -> sync.syncedSize = Math.min(sync.syncedSize, size));
         unwrittenRanges.removeIf(range -> range.start() >= size);
         unwrittenRanges.replaceAll(range -> new Range(range.start(), Math.min(range.end(), size)));
@@ -106,6 +162,15 @@ final class FileContent {
                 default -> {}
             }
         }
+        if (!dirtyOverwrites.isEmpty()) {
+            dirtyOverwrites
+                    .subList(0, random.nextInt(dirtyOverwrites.size() + 1))
+                    .clear();
+        }
+        unwrittenOverwrites.addAll(dirtyOverwrites);
+        unwrittenOverwrites.reversed().forEach(overwrite -> overwrite.undo(bytes, 0));
+        unwrittenOverwrites.clear();
+        dirtyOverwrites.clear();
         durableSize = size;
         contentBeforeTruncation = null;
         pendingSyncs.clear();

@@ -77,8 +77,8 @@ public final class SimulatedDisk {
     /**
      * Fails the next sync that has bytes to write to a file whose path matches {@code pathFilter}. The process crashes, as
      * a real one exits, and is not restarted. As on Linux, the bytes stay readable from the page cache, a later sync
-     * succeeds without writing them, and a power loss drops them or replaces them with zeros, unless they were truncated
-     * and appended again.
+     * succeeds without writing them, and a power loss drops them or replaces them with zeros, unless they were written
+     * again.
      */
     public void failNextSync(Predicate<String> pathFilter) {
         failingPaths = pathFilter;
@@ -212,6 +212,11 @@ public final class SimulatedDisk {
         }
 
         @Override
+        public List<String> listFiles(String directory) {
+            return List.copyOf(getDescendants(directory).keySet());
+        }
+
+        @Override
         public void delete(String path) {
             List<String> paths = new ArrayList<>(getDescendants(path).keySet());
             paths.add(path);
@@ -288,6 +293,11 @@ public final class SimulatedDisk {
                 throw new UncheckedIOException(new IOException(path + ": No space left on device"));
             }
             requireOpen().append(bytes, offset, length);
+        }
+
+        @Override
+        public void overwrite(long position, byte[] bytes) {
+            requireOpen().overwrite(Math.toIntExact(position), bytes);
         }
 
         @Override

@@ -37,6 +37,14 @@ final class BlockingFile implements Storage.File {
     }
 
     @Override
+    public void overwrite(long position, byte[] bytes) {
+        runOperation("write", () -> {
+            file.seek(position);
+            file.write(bytes);
+        });
+    }
+
+    @Override
     public void read(long position, byte[] target, int offset, int length) {
         runOperation("read", () -> {
             file.seek(position);

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A locked {@link RecordFile} whose first record is a snapshot, and whose other records are a log of later updates. */
 final class StateFile implements AutoCloseable {
-    private static final FileFormat FORMAT = new FileFormat("AALT", 1);
+    private static final FileFormat FORMAT = FileFormats.ALERT_STATE;
     private static final long MIN_COMPACTION_BYTES = 256 << 10;
 
     private final Path path;
@@ -43,7 +44,10 @@ final class StateFile implements AutoCloseable {
         }
     }
 
-    /** Visits the snapshot and then the log, up to a torn tail. A missing or empty file has no records. */
+    /**
+     * Visits the snapshot and then the log, up to a torn tail. A missing or empty file has no records. Throws CORRUPT
+     * if synced records are damaged, since their loss would repeat alerts.
+     */
     void recoverRecords(Consumer<WireReader> visitor) throws IOException {
         if (!Files.exists(path) || Files.size(path) == 0) {
             return;
@@ -52,14 +56,15 @@ final class StateFile implements AutoCloseable {
             throw AustralisException.corrupt(path + " is not a state file");
         }
         file = RecordFile.open(new BlockingFile(path), path.toString(), FORMAT);
-        // A snapshot is never torn. Unlike recover, read refuses a damaged one, whose loss would repeat every alert.
-        snapshotBytes = file.read(RecordFile.HEADER_BYTES).length;
+        // A snapshot is never torn. Read refuses a damaged one also in a file without a sync marker.
+        snapshotBytes = file.read(file.getFirstPosition()).length;
         file.recover((_, payload) -> visitor.accept(new WireReader(payload)));
     }
 
     /** Returns whether the log has outgrown the snapshot, which keeps the amortized cost of a record constant. */
     boolean isCompactionDue() {
-        return getFile().size() - snapshotBytes > Math.max(snapshotBytes, MIN_COMPACTION_BYTES);
+        return !getFile().hasSyncMarker()
+                || getFile().size() - snapshotBytes > Math.max(snapshotBytes, MIN_COMPACTION_BYTES);
     }
 
     /** Replaces the whole file, atomically and durably. */

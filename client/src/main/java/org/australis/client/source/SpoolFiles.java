@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /** The numbered files of a durable spool. Records are appended to the last, and files are deleted oldest first. */
 final class SpoolFiles {
     private static final Logger LOG = LoggerFactory.getLogger(SpoolFiles.class);
-    private static final FileFormat FORMAT = new FileFormat("ADSP", 1);
+    private static final FileFormat FORMAT = FileFormats.DURABLE_SPOOL;
 
     /** Where a record is. */
     record Location(long fileNumber, long position) {}
@@ -30,8 +31,9 @@ final class SpoolFiles {
         this.directory = directory;
     }
 
-    /** Opens the files of earlier processes and visits their records in order. */
+    /** Opens the files of earlier processes and visits their records in order. Throws CORRUPT if a synced one is damaged. */
     void recoverRecords(BiConsumer<Location, byte[]> visitor) {
+        FileFormats.requireReadable(storage, directory);
         for (String name : storage.list(directory)) {
             if (name.matches("[0-9]{12}")) {
                 recoverFile(Long.parseLong(name), visitor);
@@ -85,22 +87,30 @@ final class SpoolFiles {
     }
 
     private void recoverFile(long number, BiConsumer<Location, byte[]> visitor) {
+        String path = getPath(number);
+        long removedBytes;
         RecordFile file;
         try {
-            file = RecordFile.open(storage, getPath(number), FORMAT);
+            file = RecordFile.open(storage, path, FORMAT);
+            files.put(number, file);
+            removedBytes = file.recover((position, payload) -> visitor.accept(new Location(number, position), payload));
         } catch (AustralisException exception) {
-            if (exception.code() != AustralisException.Code.CORRUPT) {
-                throw exception;
+            boolean isCorrupt = exception.code() == AustralisException.Code.CORRUPT;
+            if (isCorrupt && !files.containsKey(number) && RecordFile.isNeverSynced(storage, path)) {
+                RecordFile.quarantineFile(storage, path, exception);
+                return;
             }
-            LOG.warn("Skipping a spool file: {}", exception.getMessage());
-            storage.rename(getPath(number), getPath(number) + ".damaged", () -> {});
-            return;
+            close();
+            throw isCorrupt
+                    ? new AustralisException(
+                            AustralisException.Code.CORRUPT,
+                            "the spool is damaged: " + exception.getMessage() + ". Restore that file, or move it out of"
+                                    + " the spool directory and send its unacknowledged rows again",
+                            exception)
+                    : exception;
         }
-        files.put(number, file);
-        long removedBytes =
-                file.recover((position, payload) -> visitor.accept(new Location(number, position), payload));
         if (removedBytes > 0) {
-            LOG.warn("Removed {} torn or damaged bytes from the end of spool file {}", removedBytes, getPath(number));
+            LOG.warn("Removed {} unsynced, torn bytes from the end of spool file {}", removedBytes, getPath(number));
         }
         // After a crash of the process alone, the last records may be in the page cache only.
         file.sync(() -> {});

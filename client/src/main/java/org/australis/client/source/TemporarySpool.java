@@ -2,12 +2,13 @@ package org.australis.client.source;
 
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.jspecify.annotations.Nullable;
 
 /** A spool that ends with its process: a few MiB in memory, and the rest in unsynced files. */
 final class TemporarySpool implements Spool {
-    private static final FileFormat FORMAT = new FileFormat("ASPL", 1);
+    private static final FileFormat FORMAT = FileFormats.TEMPORARY_SPOOL;
     private static final long MAX_MEMORY_BYTES = 4 << 20;
     private static final long MAX_FILE_BYTES = 32 << 20;
 

@@ -105,12 +105,18 @@ class AlertStoreTest {
 
     @Test
     void dropsATornTailButRefusesADamagedSnapshot() throws IOException {
+        byte[] bytesBeforeSync;
         try (AlertStore store = openStore(1)) {
             store.applyEvent(parseEvent("tentative 0 10 a@1=5"), 0);
+            bytesBeforeSync = Files.readAllBytes(getStateFile());
             store.acknowledgeChanges(1);
         }
         byte[] bytes = Files.readAllBytes(getStateFile());
-        Files.write(getStateFile(), Arrays.copyOf(bytes, bytes.length - 1));
+        byte[] tornBytes = Arrays.copyOf(bytes, bytes.length - 1);
+        Files.write(getStateFile(), tornBytes);
+        assertThatThrownBy(() -> openStore(1)).hasMessageContaining("in data that had been synced");
+        System.arraycopy(bytesBeforeSync, 0, tornBytes, 0, bytesBeforeSync.length);
+        Files.write(getStateFile(), tornBytes);
         try (AlertStore store = openStore(1)) {
             assertThat(store.listPendingChanges()
                             .getFirst()
@@ -119,7 +125,7 @@ class AlertStoreTest {
                             .region())
                     .isEqualTo("r05");
         }
-        bytes[20] ^= 1;
+        bytes[40] ^= 1;
         Files.write(getStateFile(), bytes);
         assertThatThrownBy(() -> openStore(1)).hasMessageContaining("corrupt record");
         assertThat(getStateFile()).hasBinaryContent(bytes);

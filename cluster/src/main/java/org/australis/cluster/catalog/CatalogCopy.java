@@ -3,6 +3,7 @@ package org.australis.cluster.catalog;
 import java.io.UncheckedIOException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.slf4j.Logger;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** A node's copy of the catalog on disk. A version becomes visible when it is durable, so a restart never undoes one. */
 final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
-    private static final FileFormat FORMAT = new FileFormat("ACAT", 3);
+    private static final FileFormat FORMAT = FileFormats.CATALOG_COPY;
     private static final long MIN_COMPACTION_BYTES = 1 << 20;
 
     private final CompactingLog log;
@@ -30,7 +31,7 @@ final class CatalogCopy {
             receivedState = receivedState.applyDelta(CatalogDelta.read(reader));
         }
         visibleState = receivedState;
-        compactionRequired = log.getSizeBytes() == 0;
+        compactionRequired = log.isCompactionRequired();
     }
 
     long getCatalogId() {

@@ -7,6 +7,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.Feed;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 /** The durable state of a stage replica: its output logs and a checkpoint that they reach. */
 final class ReplicaStore {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
-    private static final FileFormat FORMAT = new FileFormat("ACKP", 2);
+    private static final FileFormat FORMAT = FileFormats.REPLICA_CHECKPOINT;
 
     /** A store and the checkpoint found in it. */
     record Recovered(ReplicaStore store, Checkpoint checkpoint) {}

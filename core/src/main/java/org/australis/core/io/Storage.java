@@ -3,7 +3,7 @@ package org.australis.core.io;
 import java.util.List;
 
 /**
- * A directory tree of append-only files. Paths are relative and use '/'. Reads and writes go to the page cache and
+ * A directory tree of files. Paths are relative and use '/'. Reads and writes go to the page cache and
  * return at once; only a sync makes them survive a power loss. Failures, such as a full disk, throw {@code
  * UncheckedIOException}. A failed sync stops the process, because the state of the file is then unknown.
  */
@@ -14,6 +14,9 @@ public interface Storage {
 
         /** Appends all of the bytes, or throws and appends none. */
         void append(byte[] bytes, int offset, int length);
+
+        /** Replaces existing bytes. A write within one sector survives a power loss either whole or not at all. */
+        void overwrite(long position, byte[] bytes);
 
         /** Reads exactly {@code length} bytes. */
         void read(long position, byte[] target, int offset, int length);
@@ -36,6 +39,9 @@ public interface Storage {
 
     /** Returns the sorted names of a directory's files and subdirectories, or none if it does not exist. */
     List<String> list(String directory);
+
+    /** Returns the sorted paths of the files below a directory, at any depth, or none if it does not exist. */
+    List<String> listFiles(String directory);
 
     /** Deletes a file or a directory tree, if it exists. After a power loss it may exist again. */
     void delete(String path);

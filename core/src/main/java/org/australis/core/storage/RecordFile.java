@@ -1,22 +1,39 @@
 package org.australis.core.storage;
 
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * An append-only file of checksummed records. The header is the format's magic, its uint8 version and a 24-bit checksum
- * of both. A record is an int32 length, the CRC32C of the length and payload, and the payload.
+ * An append-only file of checksummed records, after a {@link FileHeader} and a {@link SyncMarker}. A record is an int32
+ * length, the CRC32C of the length and payload, and the payload. See journal/sync-marker.md.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>The marker never covers a byte that is not durable. It rises after an fsync, and falls an fsync before the file
+ *       shrinks. So an invalid or missing record below it is damage.
+ *   <li>{@link #sync} calls back only when a marker that covers the records is durable. So nothing above the marker has
+ *       been confirmed, and an invalid record there is a torn tail.
+ *   <li>Recovery writes the records above the marker again, because a failed fsync leaves their pages readable but clean.
+ * </ul>
  */
 public final class RecordFile {
-    public static final int HEADER_BYTES = 8;
+    /** The size of a new file. */
+    public static final int HEADER_BYTES = FileHeader.BYTES + SyncMarker.BYTES;
+
     public static final int RECORD_OVERHEAD_BYTES = 8;
+
+    static final String DAMAGED_SUFFIX = ".damaged";
+
+    private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
+    private static final long NO_TRUNCATION = Long.MAX_VALUE;
 
     /** Receives the records of a file. */
     public interface Visitor {
@@ -25,20 +42,30 @@ public final class RecordFile {
 
     private final String path;
     private final Storage.File file;
+    private final FileHeader header;
+    /** The size that the next sync cuts the file to. */
+    private long truncatedSize = NO_TRUNCATION;
+    /** A marker that was only read may be in a clean page that a failed fsync has not written. */
+    private @Nullable SyncMarker storedMarker;
 
-    private RecordFile(String path, Storage.File file) {
+    private int pendingSyncCount;
+    private boolean closed;
+
+    private RecordFile(String path, Storage.File file, FileHeader header) {
         this.path = path;
         this.file = file;
+        this.header = header;
     }
 
     /**
-     * Opens or creates a file. Call {@link #recover} before appending to an existing one.
+     * Opens or creates a file. Call {@link #recover} before appending to an existing one, or syncing it.
      *
-     * @throws AustralisException CORRUPT if the magic differs or the header is damaged, or INVALID if the version does
+     * @throws AustralisException CORRUPT if the magic differs or the header is torn or damaged, or INVALID if the
+     *     version cannot be read
      */
     public static RecordFile open(Storage storage, String path, FileFormat format) {
         Storage.File file = storage.open(path);
-        boolean isNew = file.size() < HEADER_BYTES;
+        boolean isNew = file.size() == 0;
         try {
             return open(file, path, format);
         } catch (UncheckedIOException exception) {
@@ -53,43 +80,91 @@ public final class RecordFile {
 
     /** Like {@link #open(Storage, String, FileFormat)}, on an open {@code file}. {@code path} names it in errors. */
     public static RecordFile open(Storage.File file, String path, FileFormat format) {
-        byte[] magic = format.magic().getBytes(StandardCharsets.US_ASCII);
-        if (file.size() < HEADER_BYTES) {
-            WireWriter header = new WireWriter(HEADER_BYTES);
-            header.writeRaw(magic, 0, magic.length);
-            header.writeInt(encodeVersion(magic, format.version()));
-            file.truncate(0);
-            file.append(header.array(), 0, header.size());
-            return new RecordFile(path, file);
+        if (file.size() == 0) {
+            FileHeader header = new FileHeader(format.magic(), format.version(), true);
+            WireWriter writer = new WireWriter(HEADER_BYTES);
+            header.write(writer);
+            writer.writeRaw(SyncMarker.INITIAL.encode(), 0, SyncMarker.BYTES);
+            file.append(writer.array(), 0, writer.size());
+            return new RecordFile(path, file, header);
         }
-        WireReader header = new WireReader(readRange(file, 0, HEADER_BYTES));
-        if (!Arrays.equals(header.readRaw(magic.length), magic)) {
+        try {
+            FileHeader header = FileHeader.tryRead(file);
+            if (header == null || !header.magic().equals(format.magic())) {
+                throw AustralisException.corrupt(path + " does not begin with an intact " + format.magic() + " header");
+            }
+            header.requireReadable(path, format);
+            RecordFile recordFile = new RecordFile(path, file, header);
+            recordFile.readMarker();
+            return recordFile;
+        } catch (AustralisException exception) {
             file.close();
-            throw AustralisException.corrupt(path + " does not begin with the magic " + format.magic());
+            throw exception;
         }
-        int encodedVersion = header.readInt();
-        int version = encodedVersion & 0xFF;
-        if (version != format.version()) {
+    }
+
+    /** Returns whether no sync of an existing file has completed, so that a power loss may have torn its header. */
+    public static boolean isNeverSynced(Storage storage, String path) {
+        Storage.File file = storage.open(path);
+        try {
+            return FileHeader.isUnwritten(file);
+        } finally {
             file.close();
-            // A damaged file is replaced from a peer, but one that another release has written must be kept.
-            throw encodedVersion == encodeVersion(magic, version)
-                    ? AustralisException.invalid(
-                            path + " has format version " + version + "; expected " + format.version())
-                    : AustralisException.corrupt(path + " has a torn or damaged header");
         }
-        return new RecordFile(path, file);
+    }
+
+    /** Keeps a damaged file as {@code PATH.damaged}, for an operator to inspect, and returns that path. */
+    public static String quarantineFile(Storage storage, String path, AustralisException cause) {
+        LOG.error("Renaming {} to {}{}: {}", path, path, DAMAGED_SUFFIX, cause.getMessage());
+        storage.rename(path, path + DAMAGED_SUFFIX, () -> {});
+        return path + DAMAGED_SUFFIX;
+    }
+
+    /** Returns the version of the format that the file was written in. */
+    public int getVersion() {
+        return header.version();
+    }
+
+    /** Returns false for a file of the first release. Its owner should continue in a new file. */
+    public boolean hasSyncMarker() {
+        return header.hasSyncMarker();
+    }
+
+    public long getFirstPosition() {
+        return hasSyncMarker() ? HEADER_BYTES : FileHeader.BYTES;
+    }
+
+    /** Returns the position below which the records are known to have been synced, or 0. */
+    public long getSyncedSize() {
+        return readMarker().syncedSize();
     }
 
     public long size() {
-        return file.size();
+        return Math.min(file.size(), truncatedSize);
     }
 
-    /** Visits the valid records in order and truncates the file after them. Returns the number of bytes removed. */
+    /**
+     * Visits the records in order, and removes a torn tail. Returns the number of bytes removed.
+     *
+     * @throws AustralisException CORRUPT, after the earlier records, if a synced one is damaged or missing. The content
+     *     of the file is then unchanged.
+     */
     public long recover(Visitor visitor) {
-        long position = HEADER_BYTES;
+        long syncedSize = getSyncedSize();
+        long position = getFirstPosition();
         for (byte[] payload = tryRead(position); payload != null; payload = tryRead(position)) {
+            if (position >= syncedSize) {
+                file.overwrite(position, encodeRecord(payload, payload.length));
+            }
             visitor.visit(position, payload);
             position += RECORD_OVERHEAD_BYTES + payload.length;
+        }
+        if (hasSyncMarker() ? position < syncedSize : hasValidSuccessor(position)) {
+            throw AustralisException.corrupt(
+                    path + " has a truncated or corrupt record at byte " + position + ", in data that had been synced");
+        }
+        if (syncedSize == 0) {
+            file.overwrite(0, readRange(file, 0, (int) getFirstPosition()));
         }
         long removedBytes = file.size() - position;
         if (removedBytes > 0) {
@@ -105,12 +180,12 @@ public final class RecordFile {
 
     /** Appends the first {@code length} bytes of {@code payload} as a record and returns its position. */
     public long append(byte[] payload, int length) {
-        WireWriter record = new WireWriter(RECORD_OVERHEAD_BYTES + length);
-        record.writeInt(length);
-        record.writeInt(computeChecksum(record.array(), payload, length));
-        record.writeRaw(payload, 0, length);
+        if (truncatedSize != NO_TRUNCATION) {
+            throw new IllegalStateException("cannot append to " + path + " before its truncation is synced");
+        }
+        byte[] record = encodeRecord(payload, length);
         long position = file.size();
-        file.append(record.array(), 0, record.size());
+        file.append(record, 0, record.length);
         return position;
     }
 
@@ -123,50 +198,127 @@ public final class RecordFile {
         return payload;
     }
 
-    /** Removes the record at {@code position} and all later ones. */
-    public void truncate(long position) {
-        file.truncate(position);
+    /** Returns the payload of the record at {@code position}, or null if there is no valid one. */
+    public byte @Nullable [] tryRead(long position) {
+        return tryRead(file, position, size());
     }
 
-    public void sync(Runnable callback) {
-        file.sync(callback);
-    }
-
-    public void close() {
-        file.close();
-    }
-
-    private byte @Nullable [] tryRead(long position) {
-        long availableBytes = file.size() - position - RECORD_OVERHEAD_BYTES;
+    static byte @Nullable [] tryRead(Storage.File file, long position, long size) {
+        long availableBytes = size - position - RECORD_OVERHEAD_BYTES;
         if (availableBytes < 0) {
             return null;
         }
-        byte[] header = readRange(file, position, RECORD_OVERHEAD_BYTES);
-        WireReader reader = new WireReader(header);
+        byte[] prefix = readRange(file, position, RECORD_OVERHEAD_BYTES);
+        WireReader reader = new WireReader(prefix);
         int length = reader.readInt();
         if (length < 0 || length > availableBytes) {
             return null;
         }
         byte[] payload = readRange(file, position + RECORD_OVERHEAD_BYTES, length);
-        return reader.readInt() == computeChecksum(header, payload, length) ? payload : null;
+        return reader.readInt() == computeChecksum(prefix, payload, length) ? payload : null;
     }
 
-    private static int encodeVersion(byte[] magic, int version) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(magic);
-        checksum.update(version);
-        return version | (int) checksum.getValue() << Byte.SIZE;
+    /** Removes the record at {@code position} and all later ones. Call {@link #sync} and wait for it before appending. */
+    public void truncate(long position) {
+        if (hasSyncMarker()) {
+            SyncMarker marker = readMarker();
+            storeMarker(new SyncMarker(Math.min(marker.syncedSize(), position), marker.truncationCount() + 1));
+            truncatedSize = position;
+        } else {
+            file.truncate(position);
+        }
     }
 
-    private static byte[] readRange(Storage.File file, long position, int length) {
+    /** Removes the records from {@code position} on at once. No sync may have been requested for them. */
+    public void discardUnsynced(long position) {
+        file.truncate(position);
+    }
+
+    /** Calls back when the records and their marker are durable, which takes two fsyncs. Callbacks run in request order. */
+    public void sync(Runnable callback) {
+        if (!hasSyncMarker()) {
+            file.sync(callback);
+            return;
+        }
+        long requestedSize = size();
+        SyncMarker requestMarker = SyncMarker.tryRead(file);
+        pendingSyncCount++;
+        file.sync(() -> {
+            SyncMarker marker = SyncMarker.tryRead(file);
+            // After a later truncation, the sync that follows that one writes the marker.
+            if (marker != null
+                    && requestMarker != null
+                    && marker.truncationCount() == requestMarker.truncationCount()) {
+                if (truncatedSize != NO_TRUNCATION) {
+                    file.truncate(truncatedSize);
+                    truncatedSize = NO_TRUNCATION;
+                }
+                storeMarker(new SyncMarker(Math.max(marker.syncedSize(), requestedSize), marker.truncationCount()));
+            }
+            pendingSyncCount--;
+            file.sync(callback);
+            closeIfIdle();
+        });
+    }
+
+    /** Syncs with one fsync, and leaves the marker. It suits a file whose completeness is recorded elsewhere. */
+    public void syncWithoutMarker(Runnable callback) {
+        file.sync(callback);
+    }
+
+    /** The syncs in progress still complete. */
+    public void close() {
+        closed = true;
+        closeIfIdle();
+    }
+
+    static byte[] readRange(Storage.File file, long position, int length) {
         byte[] bytes = new byte[length];
         file.read(position, bytes, 0, length);
         return bytes;
     }
 
-    private static int computeChecksum(byte[] header, byte[] payload, int length) {
+    private void closeIfIdle() {
+        if (closed && pendingSyncCount == 0) {
+            file.close();
+        }
+    }
+
+    private SyncMarker readMarker() {
+        SyncMarker marker = hasSyncMarker() ? SyncMarker.tryRead(file) : SyncMarker.INITIAL;
+        if (marker == null) {
+            throw AustralisException.corrupt(path + " has a truncated or corrupt record of its synced size");
+        }
+        return marker;
+    }
+
+    private void storeMarker(SyncMarker marker) {
+        if (!marker.equals(storedMarker)) {
+            marker.store(file);
+            storedMarker = marker;
+        }
+    }
+
+    /** In a file without a marker, a valid record after an invalid one is the only evidence of damage. */
+    private boolean hasValidSuccessor(long position) {
+        if (position + RECORD_OVERHEAD_BYTES > size()) {
+            return false;
+        }
+        int length = new WireReader(readRange(file, position, Integer.BYTES)).readInt();
+        return length >= 0 && tryRead(position + RECORD_OVERHEAD_BYTES + length) != null;
+    }
+
+    private static byte[] encodeRecord(byte[] payload, int length) {
+        WireWriter record = new WireWriter(RECORD_OVERHEAD_BYTES + length);
+        record.writeInt(length);
+        record.writeInt(computeChecksum(record.array(), payload, length));
+        record.writeRaw(payload, 0, length);
+        return record.array().length == record.size() ? record.array() : record.toByteArray();
+    }
+
+    private static int computeChecksum(byte[] prefix, byte[] payload, int length) {
         CRC32C checksum = new CRC32C();
-        checksum.update(header, 0, Integer.BYTES);
+        checksum.update(prefix, 0, Integer.BYTES);
         checksum.update(payload, 0, length);
         return (int) checksum.getValue();
     }

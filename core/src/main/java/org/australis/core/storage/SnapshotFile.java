@@ -41,7 +41,7 @@ public final class SnapshotFile {
         }
         RecordFile file = RecordFile.open(storage, path, format);
         try {
-            return file.read(RecordFile.HEADER_BYTES);
+            return file.read(file.getFirstPosition());
         } finally {
             file.close();
         }
@@ -84,7 +84,8 @@ public final class SnapshotFile {
             pendingCallbacks = new ArrayList<>();
             pendingValue = null;
             writing = true;
-            file.sync(() -> {
+            // The name says that the file was synced, so any invalid byte is damage.
+            file.syncWithoutMarker(() -> {
                 if (!closed) {
                     storage.rename(temporaryPath, path, () -> finishWrite(callbacks));
                 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The on-disk part of a {@link SegmentLog}: blocks of consecutive segments in numbered files, indexed by time. */
 final class BlockFiles {
-    private static final FileFormat FORMAT = new FileFormat("ASEG", 1);
+    private static final FileFormat FORMAT = FileFormats.OUTPUT_LOG;
     private static final long MAX_FILE_BYTES = 8 << 20;
 
     /**
@@ -86,6 +87,20 @@ final class BlockFiles {
             }
             throw exception;
         }
+        try {
+            indexBlocks(file, index, start);
+        } catch (AustralisException exception) {
+            // The blocks before the damage are indexed. The caller checks that the log still reaches its checkpoint.
+            if (exception.code() != AustralisException.Code.CORRUPT) {
+                throw exception;
+            }
+        } finally {
+            file.close();
+        }
+        return index;
+    }
+
+    private static void indexBlocks(RecordFile file, FileIndex index, long start) {
         file.recover((position, bytes) -> {
             List<Segment> block = decodeBlock(bytes);
             long end = index.positions().isEmpty() ? start : index.getEnd();
@@ -94,8 +109,6 @@ final class BlockFiles {
                 index.blockEnds().add(block.getLast().to());
             }
         });
-        file.close();
-        return index;
     }
 
     void append(List<Segment> block) {

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * segments are merged as they spill, so the index takes about 0.5% of their size.
  */
 final class Overlay {
-    private static final FileFormat FORMAT = new FileFormat("AOVL", 1);
+    private static final FileFormat FORMAT = FileFormats.OVERLAY_SPILL;
     /** A file holds this many blocks or a quarter of all, so few are open and little is left when their rows are removed. */
     private static final long MIN_FILE_BLOCK_COUNT = 8;
 

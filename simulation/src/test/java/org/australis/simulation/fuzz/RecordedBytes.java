@@ -26,7 +26,7 @@ import org.australis.testkit.SimulatedWorld;
 /** The frames and files of a simulation with faults, as a source of valid input for any decoder. */
 final class RecordedBytes {
     private static final int MAX_FRAME_BYTES = 8192;
-    private static final int MAX_OFFSET = 56;
+    private static final int MAX_OFFSET = 72;
     private static final int SHORT_FRAME_BYTES = 192;
     private static final int MAX_INPUT_COUNT = 200;
 

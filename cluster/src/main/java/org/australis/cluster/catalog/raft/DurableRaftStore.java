@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import org.australis.cluster.catalog.CompactingLog;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * voter with blocking flushes and a slow network.
  */
 final class DurableRaftStore implements RaftStore {
-    private static final FileFormat FORMAT = new FileFormat("ARFT", 3);
+    private static final FileFormat FORMAT = FileFormats.RAFT_LOG;
 
     /** The ordinals are part of the file format. */
     private enum RecordType {
@@ -47,7 +48,10 @@ final class DurableRaftStore implements RaftStore {
     private @Nullable RaftEndpoint votedFor;
     private @Nullable SnapshotChunk snapshot;
 
-    /** Recovers the stored state, or creates an empty one with the identity {@code freshId}. */
+    /**
+     * Recovers the stored state, or creates an empty one with the identity {@code freshId}. A damaged log counts as
+     * empty, so that its identity never votes again.
+     */
     DurableRaftStore(Storage storage, VoterId freshId) {
         log = new CompactingLog(storage, "catalog/raft", FORMAT);
         id = freshId;

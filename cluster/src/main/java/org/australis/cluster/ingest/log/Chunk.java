@@ -7,6 +7,7 @@ import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * a summary and a fixed-size trailer with the positions of those two. The index is in memory only while it is loaded.
  */
 public final class Chunk {
-    private static final FileFormat FORMAT = new FileFormat("AILG", 1);
+    private static final FileFormat FORMAT = FileFormats.INGEST_LOG;
     /** The first byte of the index record. No entry begins with it. */
     private static final int INDEX_TAG = 0xFF;
 
@@ -58,17 +59,18 @@ public final class Chunk {
     }
 
     /**
-     * Opens a chunk. One without a valid trailer is scanned, loses its torn end and is left unsealed.
+     * Opens a chunk. A sealed and synced one that ends before {@code scanIndex} is left unloaded. Any other is scanned,
+     * loses its torn end and is left loaded; the caller must sync it.
      *
-     * @param mayBeSealed false to scan the file in any case
-     * @throws AustralisException CORRUPT if the header is damaged
+     * @throws AustralisException CORRUPT if the header or a synced record is damaged
      */
-    static Chunk open(Storage storage, String path, boolean mayBeSealed) {
+    static Chunk open(Storage storage, String path, long scanIndex) {
         RecordFile file = RecordFile.open(storage, path, FORMAT);
         try {
-            WireReader header = new WireReader(file.read(RecordFile.HEADER_BYTES));
+            WireReader header = new WireReader(file.read(file.getFirstPosition()));
             Chunk chunk = new Chunk(storage, path, header.readVarLong(), header.readLong());
-            if (mayBeSealed && chunk.readSummary(file)) {
+            boolean isSynced = !file.hasSyncMarker() || file.getSyncedSize() == file.size();
+            if (isSynced && chunk.readSummary(file) && chunk.getEndIndex() <= scanIndex) {
                 file.close();
             } else {
                 chunk.scanEntries(file);
@@ -77,6 +79,33 @@ public final class Chunk {
         } catch (AustralisException exception) {
             file.close();
             throw exception;
+        }
+    }
+
+    /** Copies the entries before the first damaged record of {@code damagedPath} to a new, unsealed chunk. */
+    static Chunk salvage(Storage storage, String damagedPath, String path) {
+        RecordFile source = RecordFile.open(storage, damagedPath, FORMAT);
+        Chunk chunk = null;
+        try {
+            long position = source.getFirstPosition();
+            byte[] payload = source.read(position);
+            WireReader header = new WireReader(payload);
+            chunk = create(storage, path, header.readVarLong(), header.readLong());
+            while (true) {
+                position += RecordFile.RECORD_OVERHEAD_BYTES + payload.length;
+                payload = source.tryRead(position);
+                if (payload == null || Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
+                    return chunk;
+                }
+                chunk.append(new EncodedEntry(LogEntry.read(new WireReader(payload)), payload));
+            }
+        } catch (UncheckedIOException exception) {
+            if (chunk != null) {
+                chunk.unload();
+            }
+            throw exception;
+        } finally {
+            source.close();
         }
     }
 
@@ -109,7 +138,16 @@ public final class Chunk {
         return damage;
     }
 
-    long getByteCount() {
+    boolean isLoaded() {
+        return file != null;
+    }
+
+    /** Returns whether entries should go to a new chunk: this one is large, or the first release has written it. */
+    boolean isFull(long maxBytes) {
+        return !entries.isEmpty() && (getByteCount() >= maxBytes || !load().hasSyncMarker());
+    }
+
+    private long getByteCount() {
         return load().size();
     }
 
@@ -151,13 +189,13 @@ public final class Chunk {
             writer.writeLong(summaryPosition);
             target.append(writer.array(), writer.size());
         } catch (UncheckedIOException exception) {
-            target.truncate(indexPosition);
+            target.discardUnsynced(indexPosition);
             throw exception;
         }
         summary = newSummary;
     }
 
-    /** Removes the entries from {@code index} on, and unseals the chunk. */
+    /** Removes the entries from {@code index} on, and unseals the chunk. Sync it and wait before appending. */
     void truncate(long index) {
         RecordFile target = load();
         int entryCount = (int) (index - firstIndex);
@@ -192,20 +230,21 @@ public final class Chunk {
         if (summary == null) {
             throw new IllegalStateException(path + " is closed");
         }
-        RecordFile source = RecordFile.open(storage, path, FORMAT);
-        file = source;
         try {
+            RecordFile source = RecordFile.open(storage, path, FORMAT);
+            file = source;
             WireReader reader = new WireReader(readRecord(source, indexPosition));
             reader.readByte();
             while (reader.remaining() > 0) {
                 positions.add(reader.readVarLong());
                 entries.add(LogEntry.read(reader));
             }
+            return source;
         } catch (AustralisException exception) {
+            damage = exception;
             unload();
             throw exception;
         }
-        return source;
     }
 
     private byte[] readRecord(RecordFile source, long position) {
@@ -218,7 +257,7 @@ public final class Chunk {
     }
 
     private boolean readSummary(RecordFile source) {
-        if (source.size() < RecordFile.HEADER_BYTES + TRAILER_BYTES) {
+        if (source.size() < source.getFirstPosition() + TRAILER_BYTES) {
             return false;
         }
         try {
@@ -236,8 +275,9 @@ public final class Chunk {
 
     private void scanEntries(RecordFile source) {
         indexPosition = 0;
+        summary = null;
         source.recover((position, payload) -> {
-            if (position == RecordFile.HEADER_BYTES || indexPosition > 0) {
+            if (position == source.getFirstPosition() || indexPosition > 0) {
                 return;
             }
             if (Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
@@ -247,8 +287,8 @@ public final class Chunk {
                 positions.add(position);
             }
         });
-        if (indexPosition > 0) {
-            source.truncate(indexPosition);
+        if (indexPosition > 0 && !readSummary(source)) {
+            source.discardUnsynced(indexPosition);
         }
         file = source;
     }

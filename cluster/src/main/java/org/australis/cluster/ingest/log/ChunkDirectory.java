@@ -1,15 +1,18 @@
 package org.australis.cluster.ingest.log;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
+import org.australis.core.storage.RecordFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The files of one log. */
-public final class ChunkDirectory {
+final class ChunkDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(ChunkDirectory.class);
     private static final String SUFFIX = ".log";
 
@@ -21,35 +24,28 @@ public final class ChunkDirectory {
         this.path = path;
     }
 
-    /** Keeps a damaged file under another name, for an operator to inspect. */
-    public static void quarantineFile(Storage storage, String filePath, AustralisException cause) {
-        LOG.error("Renaming {} to {}.damaged: {}", filePath, filePath, cause.getMessage());
-        storage.rename(filePath, filePath + ".damaged", () -> {});
-    }
-
     String getChunkPath(long firstIndex) {
         return String.format(Locale.ROOT, "%s/%019d%s", path, firstIndex, SUFFIX);
     }
 
-    /** Opens the chunks in the order of their indexes. The last one is unsealed. */
+    /** Opens the chunks in the order of their indexes, and verifies the last one and those beyond the checkpoint. */
     List<Chunk> openChunks(long checkpointIndex) {
         List<String> names = storage.list(path).stream()
                 .filter(name -> name.endsWith(SUFFIX))
                 .toList();
         List<Chunk> chunks = new ArrayList<>();
-        for (String name : names) {
-            String chunkPath = path + "/" + name;
+        for (int index = 0; index < names.size(); index++) {
+            String chunkPath = path + "/" + names.get(index);
+            boolean isLast = index == names.size() - 1;
             try {
-                Chunk chunk = Chunk.open(storage, chunkPath, !name.equals(names.getLast()));
-                chunks.add(
-                        chunk.getSummary() != null && chunk.getEndIndex() > checkpointIndex
-                                ? repairIndex(chunk)
-                                : chunk);
+                chunks.add(Chunk.open(storage, chunkPath, isLast ? 0 : checkpointIndex + 1));
             } catch (AustralisException exception) {
                 if (exception.code() != AustralisException.Code.CORRUPT) {
                     throw exception;
                 }
-                removeHeaderlessFile(chunkPath, exception);
+                boolean isCheckpointed =
+                        !isLast && Long.parseLong(names.get(index + 1).replace(SUFFIX, "")) <= checkpointIndex + 1;
+                salvageChunk(chunkPath, exception, isCheckpointed).ifPresent(chunks::add);
             }
         }
         return chunks;
@@ -71,27 +67,25 @@ public final class ChunkDirectory {
         storage.delete(chunk.getPath());
     }
 
-    /** Recovery reads the index of a sealed chunk beyond the checkpoint. If that is damaged, the entries are scanned. */
-    private Chunk repairIndex(Chunk chunk) {
-        try {
-            chunk.getEntries();
-            chunk.unload();
-            return chunk;
-        } catch (AustralisException damage) {
-            LOG.error("Rebuilding the index of a chunk: {}", damage.getMessage());
-            return Chunk.open(storage, chunk.getPath(), false);
-        }
-    }
-
-    private void removeHeaderlessFile(String chunkPath, AustralisException cause) {
-        Storage.File file = storage.open(chunkPath);
-        // A power loss leaves a short file if it interrupts the creation or the erasure of a chunk.
-        boolean mayHoldEntries = file.size() > 64;
-        file.close();
-        if (mayHoldEntries) {
-            quarantineFile(storage, chunkPath, cause);
-        } else {
+    /**
+     * Takes a file that cannot be opened out of use, and returns its intact prefix. Entries that the checkpoint covers
+     * become a gap, which is copied again. Later ones are lost without a trace, so the copy is unrepaired.
+     */
+    private Optional<Chunk> salvageChunk(String chunkPath, AustralisException cause, boolean isCheckpointed) {
+        if (RecordFile.isNeverSynced(storage, chunkPath)) {
+            // A power loss has interrupted the creation or the erasure of the chunk.
             storage.delete(chunkPath);
+            return Optional.empty();
+        }
+        String damagedPath = isCheckpointed
+                ? RecordFile.quarantineFile(storage, chunkPath, cause)
+                : UnrepairedFiles.addFile(storage, chunkPath, cause);
+        try {
+            return Optional.of(Chunk.salvage(storage, damagedPath, chunkPath));
+        } catch (AustralisException | UncheckedIOException exception) {
+            LOG.warn("Cannot salvage the entries of {}: {}", damagedPath, exception.getMessage());
+            storage.delete(chunkPath);
+            return Optional.empty();
         }
     }
 }

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
+import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Timestamps;
 
 /**
@@ -54,13 +55,12 @@ public final class EntryLog {
             if (chunk.getFirstIndex() > nextIndex || chunk.getEndIndex() == chunk.getFirstIndex()) {
                 directory.eraseChunk(chunk, groupSync.trackSync());
             } else {
-                addRecoveredChunk(chunk, checkpointIndex);
+                addRecoveredChunk(chunk);
                 nextIndex = Math.max(nextIndex, chunk.getEndIndex());
             }
         }
         Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
         if (lastChunk != null && lastChunk.getEndIndex() == nextIndex) {
-            lastChunk.truncate(nextIndex);
             activeChunk = lastChunk;
         } else {
             if (lastChunk != null) {
@@ -122,7 +122,7 @@ public final class EntryLog {
     public void append(EncodedEntry entry) {
         if (activeChunk.getSummary() != null
                 || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
-                || (!activeChunk.getEntries().isEmpty() && activeChunk.getByteCount() >= maxChunkBytes)) {
+                || activeChunk.isFull(maxChunkBytes)) {
             ChunkSummary summary = sealChunk(activeChunk);
             activeChunk = createChunk(
                     activeChunk.getEndIndex(), Math.max(activeChunk.getPriorRowsEnd(), summary.getRowsEnd()));
@@ -164,7 +164,7 @@ public final class EntryLog {
     public void adoptChunk(Chunk source, Runnable callback) {
         String path = directory.getChunkPath(source.getFirstIndex());
         storage.rename(source.getPath(), path, callback);
-        chunks.put(source.getFirstIndex(), Chunk.open(storage, path, true));
+        chunks.put(source.getFirstIndex(), Chunk.open(storage, path, Long.MAX_VALUE));
         updateBounds();
     }
 
@@ -177,7 +177,7 @@ public final class EntryLog {
                 chunks.remove(chunk.getFirstIndex());
                 loadedChunks.remove(chunk);
                 chunk.unload();
-                ChunkDirectory.quarantineFile(storage, chunk.getPath(), damage);
+                RecordFile.quarantineFile(storage, chunk.getPath(), damage);
                 updateBounds();
             }
         }
@@ -269,7 +269,7 @@ public final class EntryLog {
         chunks.values().forEach(Chunk::unload);
     }
 
-    private void addRecoveredChunk(Chunk chunk, long checkpointIndex) {
+    private void addRecoveredChunk(Chunk chunk) {
         // Only a trimmed chunk that a power loss brought back can overlap its successor.
         while (!chunks.isEmpty() && chunks.lastEntry().getValue().getEndIndex() > chunk.getFirstIndex()) {
             Chunk overlapping = chunks.pollLastEntry().getValue();
@@ -277,15 +277,13 @@ public final class EntryLog {
             directory.deleteChunk(overlapping);
         }
         if (!chunks.isEmpty()) {
-            Chunk previous = chunks.lastEntry().getValue();
-            if (previous.getSummary() == null) {
-                sealChunk(previous);
-            } else if (previous.getEndIndex() > checkpointIndex + 1) {
-                // The process may have died before the sync that followed the sealing.
-                loadChunk(previous.getFirstIndex()).sync(groupSync.trackSync());
-            }
+            sealChunk(chunks.lastEntry().getValue());
         }
         chunks.put(chunk.getFirstIndex(), chunk);
+        if (chunk.getSummary() != null && chunk.isLoaded()) {
+            // The process may have died before the sync that followed the sealing.
+            loadChunk(chunk.getFirstIndex()).sync(groupSync.trackSync());
+        }
     }
 
     private Chunk createChunk(long firstIndex, long priorRowsEnd) {

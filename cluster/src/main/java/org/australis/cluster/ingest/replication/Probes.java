@@ -37,6 +37,7 @@ public final class Probes {
      *
      * @param trusted whether the node's log is known to hold every entry for which it has counted
      * @param eligible false while the node may have forgotten a later epoch
+     * @param damaged whether the node has found damage in synced entries, and has not been repaired since
      * @param hasPrimary whether the node is the primary or hears from one
      * @param hasDemand whether sources or an operator are waiting at the node
      * @param diskStalled whether the syncs of a member have stopped while another's advance, or the disk test has failed
@@ -47,17 +48,27 @@ public final class Probes {
             Term promisedTerm,
             boolean trusted,
             boolean eligible,
+            boolean damaged,
             boolean hasPrimary,
             boolean hasDemand,
             boolean diskFull,
             boolean diskStalled) {
         public static Status createWithoutCopy(@Nullable PartitionEntry entry, boolean diskFull) {
-            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false, diskFull, false);
+            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false, false, diskFull, false);
         }
 
         public Status withDiskStalled(boolean stalled) {
             return new Status(
-                    entry, lastPosition, promisedTerm, trusted, eligible, hasPrimary, hasDemand, diskFull, stalled);
+                    entry,
+                    lastPosition,
+                    promisedTerm,
+                    trusted,
+                    eligible,
+                    damaged,
+                    hasPrimary,
+                    hasDemand,
+                    diskFull,
+                    stalled);
         }
     }
 

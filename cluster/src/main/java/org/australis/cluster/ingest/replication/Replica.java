@@ -14,6 +14,8 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.core.batch.Batch;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
+import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state that the roles of one copy share, and the durable part of it. */
 final class Replica {
-    private static final FileFormat FORMAT = new FileFormat("AIMB", 1);
+    private static final FileFormat FORMAT = FileFormats.INGEST_MEMBERSHIP;
     private static final long DEMAND_NANOS = 2 * Timestamps.SECOND;
 
     /**
@@ -86,7 +88,8 @@ final class Replica {
         incarnation = endpoint.environment().random().nextLong();
         String path = directory + "/membership";
         file = new SnapshotFile(endpoint.storage(), path, FORMAT, endpoint.scheduler());
-        byte[] stored = PartitionStore.readSnapshot(endpoint.storage(), path, file);
+        byte[] stored = PartitionStore.readSnapshot(
+                file, damage -> RecordFile.quarantineFile(endpoint.storage(), path, damage));
         LogPosition last = store.getLogged().getLastPosition();
         membership = stored == null
                 ? new Membership(entry, last.term(), last.index() > 0)
@@ -140,6 +143,7 @@ final class Replica {
 
     void markTrusted() {
         trusted = true;
+        store.getUnrepairedFiles().markRepaired();
     }
 
     /** Records that a source or an operator is waiting for a commit. */
@@ -192,6 +196,7 @@ final class Replica {
                 getPromisedTerm(),
                 trusted,
                 isEligible(),
+                !store.getUnrepairedFiles().isEmpty(),
                 hasPrimary,
                 hasDemand(),
                 isDiskFull(),

@@ -26,11 +26,19 @@ final class TakeoverRule {
                     .filter(status -> status != null && status.lastPosition().compareTo(own.lastPosition()) <= 0)
                     .toList();
             if (set.epoch() >= own.lastPosition().term().epoch()
-                    && witnesses.size() < set.members().size()
+                    && (witnesses.size() < set.members().size() || hasOnlyDamagedCopies(witnesses))
                     && witnesses.stream().noneMatch(Probes.Status::trusted)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** The rule of all members assumes one intact copy. A damaged one is known not to be it, as is an empty one beside it. */
+    private static boolean hasOnlyDamagedCopies(List<Probes.Status> witnesses) {
+        return witnesses.stream().anyMatch(Probes.Status::damaged)
+                && witnesses.stream()
+                        .allMatch(status ->
+                                status.damaged() || status.lastPosition().index() == 0);
     }
 }

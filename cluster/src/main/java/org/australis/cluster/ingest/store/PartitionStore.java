@@ -3,20 +3,21 @@ package org.australis.cluster.ingest.store;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.australis.cluster.ingest.PartitionView;
-import org.australis.cluster.ingest.log.ChunkDirectory;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.log.LogEntry;
+import org.australis.cluster.ingest.log.UnrepairedFiles;
 import org.australis.cluster.ingest.state.PartitionState;
 import org.australis.cluster.ingest.state.StreamProgress;
 import org.australis.cluster.ingest.state.StreamSpan;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Environment;
-import org.australis.core.io.Storage;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.SnapshotFile;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * uncommitted entries between them take no memory. A checkpoint of the committed state bounds the replay at a restart.
  */
 public final class PartitionStore {
-    private static final FileFormat CHECKPOINT_FORMAT = new FileFormat("AICP", 1);
+    private static final FileFormat CHECKPOINT_FORMAT = FileFormats.INGEST_CHECKPOINT;
     /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
     private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
 
@@ -35,6 +36,7 @@ public final class PartitionStore {
     private final RowLog rows;
     private final OfferLog offers;
     private final MemberView view;
+    private final UnrepairedFiles unrepairedFiles;
     private PartitionState committed;
     private PartitionState logged;
     private @Nullable StreamColumns columns;
@@ -46,27 +48,28 @@ public final class PartitionStore {
         String checkpointPath = directory + "/checkpoint";
         checkpointFile =
                 new SnapshotFile(environment.storage(), checkpointPath, CHECKPOINT_FORMAT, environment.scheduler());
-        byte[] checkpoint = readSnapshot(environment.storage(), checkpointPath, checkpointFile);
+        byte[] checkpoint = readSnapshot(
+                checkpointFile, damage -> UnrepairedFiles.addFile(environment.storage(), checkpointPath, damage));
         committed = checkpoint == null ? new PartitionState() : PartitionState.decode(checkpoint);
         checkpointIndex = committed.getLastIndex();
         log = new EntryLog(environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd());
         rows = new RowLog(environment.clock(), log);
         offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
-        truncateAtDamagedEntry();
+        unrepairedFiles = new UnrepairedFiles(environment.storage(), directory);
         logged = replayUncommittedEntries();
         view = new MemberView(this, environment.clock());
         view.rebuild();
     }
 
-    /** Returns the value of a snapshot file, or null if it is absent or damaged. A damaged file is renamed. */
-    public static byte @Nullable [] readSnapshot(Storage storage, String path, SnapshotFile file) {
+    /** Returns the value of a snapshot file, or null if it is absent or damaged. Damage is passed to {@code damageHandler}. */
+    public static byte @Nullable [] readSnapshot(SnapshotFile file, Consumer<AustralisException> damageHandler) {
         try {
             return file.read();
         } catch (AustralisException exception) {
             if (exception.code() != AustralisException.Code.CORRUPT) {
                 throw exception;
             }
-            ChunkDirectory.quarantineFile(storage, path, exception);
+            damageHandler.accept(exception);
             return null;
         }
     }
@@ -82,6 +85,10 @@ public final class PartitionStore {
 
     public EntryLog getLog() {
         return log;
+    }
+
+    public UnrepairedFiles getUnrepairedFiles() {
+        return unrepairedFiles;
     }
 
     public MemberView getView() {
@@ -274,20 +281,6 @@ public final class PartitionStore {
     private void discardOffers() {
         offers.clear();
         view.rebuild();
-    }
-
-    /** A primary must send the uncommitted entries, so a damaged one ends the log as a torn write does. */
-    private void truncateAtDamagedEntry() {
-        for (long index = checkpointIndex + 1; index <= log.getLastIndex(); index++) {
-            try {
-                log.readEntry(index);
-            } catch (AustralisException exception) {
-                if (exception.code() != AustralisException.Code.CORRUPT) {
-                    throw exception;
-                }
-                log.truncateAfter(index - 1);
-            }
-        }
     }
 
     private PartitionState replayUncommittedEntries() {

@@ -1,0 +1,74 @@
+package org.australis.core.storage;
+
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Storage;
+
+/** Every stored format. A node refuses to start on a file whose format is not in {@link #ALL}. */
+public final class FileFormats {
+    public static final FileFormat CATALOG_COPY = new FileFormat("ACAT", 3);
+
+    public static final FileFormat RAFT_LOG = new FileFormat("ARFT", 3);
+
+    public static final FileFormat INGEST_LOG = new FileFormat("AILG", 1);
+
+    public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 1);
+
+    public static final FileFormat INGEST_MEMBERSHIP = new FileFormat("AIMB", 1);
+
+    public static final FileFormat REPLICA_CHECKPOINT = new FileFormat("ACKP", 2);
+
+    public static final FileFormat OUTPUT_LOG = new FileFormat("ASEG", 1);
+
+    public static final FileFormat OVERLAY_SPILL = new FileFormat("AOVL", 1);
+
+    public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 1);
+
+    public static final FileFormat TEMPORARY_SPOOL = new FileFormat("ASPL", 1);
+
+    public static final FileFormat ALERT_STATE = new FileFormat("AALT", 1);
+
+    private static final List<FileFormat> ALL = List.of(
+            CATALOG_COPY,
+            RAFT_LOG,
+            INGEST_LOG,
+            INGEST_CHECKPOINT,
+            INGEST_MEMBERSHIP,
+            REPLICA_CHECKPOINT,
+            OUTPUT_LOG,
+            OVERLAY_SPILL,
+            DURABLE_SPOOL,
+            TEMPORARY_SPOOL,
+            ALERT_STATE);
+
+    private FileFormats() {}
+
+    /**
+     * Checks the header of each file below {@code directory}, and changes nothing. A damaged header is left to the
+     * file's own recovery.
+     *
+     * @throws AustralisException INVALID if a file has a format or a version that this release cannot read
+     */
+    public static void requireReadable(Storage storage, String directory) {
+        for (String path : storage.listFiles(directory)) {
+            if (path.endsWith(RecordFile.DAMAGED_SUFFIX)) {
+                continue;
+            }
+            Storage.File file = storage.open(path);
+            FileHeader header;
+            try {
+                header = FileHeader.tryRead(file);
+            } finally {
+                file.close();
+            }
+            if (header != null) {
+                header.requireReadable(
+                        path,
+                        ALL.stream()
+                                .filter(format -> format.magic().equals(header.magic()))
+                                .findFirst()
+                                .orElse(null));
+            }
+        }
+    }
+}
