@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.australis.cluster.ClusterNode;
 import org.australis.cluster.metadata.ViewEntry;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,14 @@ class LargeClusterTest {
                     .summaryStatistics();
         }
 
+        /** A voter's rate varies by 5% between single measurements, with the phases of its peers' heartbeats. */
+        double measureMeanMaximum() {
+            return IntStream.range(0, 6)
+                    .mapToDouble(_ -> measureFramesPerSecond(false).getMax())
+                    .average()
+                    .orElseThrow();
+        }
+
         /** Creates a view at the last node, and returns the nodes that lack it one second later. */
         List<String> listNodesMissingChange(String view) {
             Transaction transaction = Transaction.create();
@@ -79,13 +88,13 @@ class LargeClusterTest {
     void nodesWhoseParentsAreDownWatchAVoterUntilAParentReturns() {
         Cluster cluster = new Cluster(12);
         List<String> parents = List.of("r02-n01", "r02-n02");
-        double healthyMaximum = cluster.measureFramesPerSecond(false).getMax();
+        double healthyMaximum = cluster.measureMeanMaximum();
         parents.forEach(node -> cluster.ring.world.getProcess(node).powerOff());
         cluster.ring.world.runFor(6 * SECOND);
         assertThat(cluster.listNodesMissingChange("first")).isEqualTo(parents);
         parents.forEach(node -> cluster.ring.world.getProcess(node).restart());
         cluster.ring.world.runFor(50 * SECOND);
         assertThat(cluster.listNodesMissingChange("second")).isEmpty();
-        assertThat(cluster.measureFramesPerSecond(false).getMax()).isLessThan(1.05 * healthyMaximum);
+        assertThat(cluster.measureMeanMaximum()).isLessThan(1.05 * healthyMaximum);
     }
 }
