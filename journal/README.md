@@ -5,6 +5,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | File | Decision |
 |---|---|
 | [alert-lifecycle](alert-lifecycle.md) | The alert lifecycle |
+| [alert-tolerances](alert-tolerances.md) | One trigger per transient; state files across a replacement |
 | [astronomy-functions](astronomy-functions.md) | Astronomy functions and regular expressions |
 | [backlog-priority](backlog-priority.md) | Backlog runs on spare capacity |
 | [baseline](baseline.md) | The baseline |

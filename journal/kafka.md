@@ -32,6 +32,17 @@ A lifecycle remembers up to a million ids, 9 MB, which is too much for each tran
 snapshot when the log has outgrown the last one. `AlertEncoderTest` bounds this at 300 bytes per alert over 5,000 transactions; a
 snapshot in each would average 22 KB.
 
+## Durability of the state topic
+
+The state topic had the broker's default replica count, usually one. With that disk lost, the output survived and the position did
+not, so rows repeated. `PublishStateTest` runs two brokers. At b29907f a new state topic had 1 replica beside an output of 2, and an
+existing one stayed on broker 2 alone.
+
+A fixed count of three fails on a smaller Kafka cluster, so the output topic is the reference, for its replica count and the four
+settings that decide whether an acknowledged record survives. Refusing a weaker topic would stop every existing `publish`, so it is
+raised instead: it gains brokers of the output's partition, and `publish` waits for those that are in sync there. The test then
+kills the topic's original broker, and the next run repeats no row. The refusal without the needed ACLs is not tested.
+
 ## Assumptions, and where they were checked
 
 The sources are those of `kafka-clients` 4.4.0, and the constants of its broker.
@@ -50,5 +61,5 @@ The sources are those of `kafka-clients` 4.4.0, and the constants of its broker.
 `subsequent`, `update` and `retraction`. `subsequent` looked right for a confirmation, but means a further detection of the same
 source; results of further analysis are `update`.
 
-Not tested: several brokers, ACLs, TLS, and SASL mechanisms other than PLAIN. The test broker requires SASL PLAIN, and is killed with
+Not tested: more than two brokers, ACLs, TLS, and SASL mechanisms other than PLAIN. The test broker requires SASL PLAIN, and is killed with
 SIGKILL.

@@ -1,16 +1,17 @@
-"""Keys with tolerances, without a cluster."""
+"""Keys with tolerances."""
 
 import hashlib
 import json
+import subprocess
 from contextlib import closing
 from pathlib import Path
 from typing import Any
 
 import pytest
-from local_cluster import REPOSITORY
+from local_cluster import REPOSITORY, LocalCluster
 from test_lifecycle import DELAY_NANOSECONDS, format_seconds
 
-from australis import Column, KeyTolerance, QueryDescription, _matcher
+from australis import Client, Column, KeyTolerance, QueryDescription, _matcher
 from australis._alert_store import AlertStore
 from australis._time import format_time
 
@@ -66,3 +67,26 @@ def test_keeps_every_open_alert_but_only_the_latest_closed_ones(monkeypatch: pyt
         assert apply_event(store, "stable 0 5", rows) == []
         assert apply_event(store, "stable 5 90 a2 b2", rows) == ["confirmed a2 a1", "confirmed b2 b1"]
         assert apply_event(store, "tentative 90 200 a3 b3", rows) == ["new a3 a3"]
+
+
+def test_both_clients_match_the_same_rows_for_each_column_type(cluster: LocalCluster, client: Client) -> None:
+    client.execute_sql("""
+        CREATE TABLE typed_keys (ts TIMESTAMP(9), since TIMESTAMP(9), cost DECIMAL(18, 2), big BIGINT, snr REAL)
+        WITH (time_column = 'ts');
+        CREATE STREAM 's' INTO typed_keys WITH (region = 'r01');
+        CREATE QUERY typed_alerts WITH (key = 'lag WITHIN 1ns, cost WITHIN 0.01, big WITHIN 1, snr WITHIN 0.1') AS
+        SELECT since - TIMESTAMP '1970-01-01 00:01:30' AS lag, cost, big, snr FROM typed_keys""")
+    # The first row, one at each limit, and one beyond each limit. A DOUBLE cannot tell these costs or integers apart.
+    first = {"since": "1970-01-01T00:00:00.000000002Z", "cost": "9000000000000000.01", "big": 2**62, "snr": 7.1}
+    within = {"since": "1970-01-01T00:00:00.000000001Z", "cost": "9000000000000000.02", "big": 2**62 + 1, "snr": 7.2}
+    beyond = {"since": "1970-01-01T00:00:00Z", "cost": "9000000000000000.03", "big": 2**62 + 2, "snr": 7.3}
+    rows = [first, within, *(first | {name: value} for name, value in beyond.items())]
+    lines = [json.dumps(row | {"ts": format_seconds(str(index))}) for index, row in enumerate(rows)]
+    command = cluster.build_command("ingest", "typed_keys", "--close")
+    subprocess.run(command, input="\n".join(lines), text=True, check=True)
+
+    changes = map(json.loads, cluster.run_command("subscribe", "typed_alerts", "--changes").splitlines())
+    command_ids = [change["id"] for change in changes if change["type"] == "confirmed"]
+    python_ids = [alert.id for alert in client.subscribe_alerts("typed_alerts") if alert.type == "confirmed"]
+    for ids in (command_ids, python_ids):
+        assert [ids.index(alert_id) for alert_id in ids] == [0, 0, 2, 3, 4, 5]
