@@ -55,6 +55,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [python-client](python-client.md) | The Python client |
 | [query-replacement](query-replacement.md) | Replacing a query at a boundary |
 | [query-start](query-start.md) | What a query's start means |
+| [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
 | [result-time](result-time.md) | Result times and derived time columns |
 | [review-of-checks](review-of-checks.md) | Review of changed tests and checks |

@@ -123,10 +123,11 @@ final class InitCommand implements Callable<Integer> {
         }
         ClusterConfig config =
                 Inventory.readConfig(inventory, update ? directory.readConfig().catalogVoters() : List.of());
-        if (update
-                && !force
-                && !directory.readConfig().nodes().stream().allMatch(node -> config.hasNode(node.name()))) {
-            requireOmittedNodesRemoved(config);
+        if (update && !directory.readConfig().nodes().stream().allMatch(node -> config.hasNode(node.name()))) {
+            if (!force) {
+                requireOmittedNodesRemoved(config);
+            }
+            directory.getCredentials().replaceBridgeSecret();
         }
         directory.write(config);
         Path root = DeploymentWriter.writeDirectories(directory);

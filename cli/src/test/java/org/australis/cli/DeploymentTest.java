@@ -137,12 +137,14 @@ class DeploymentTest {
             runCommand(root, "nodes check a").assertFailure("0 of 1 voters");
             runCommand(root, "nodes drain b").assertFailure("last active node of region west");
             runCommand(root, "init --update --inventory", inventory).assertFailure("omits node c");
+            String oldBridgeSecret = Files.readString(root.resolve("deploy/nodes/c/bridge.secret"));
             runCommand(root, "nodes drain c").assertSuccess();
             runCommand(root, "nodes remove c").assertSuccess();
 
             assertThat(runCommand(root, "nodes list").assertSuccess().output())
                     .containsIgnoringWhitespaces("c east removed no 0");
             runCommand(root, "init --update --inventory", inventory).assertSuccess();
+            assertThat(root.resolve("deploy/nodes/a/bridge.secret")).content().isNotEqualTo(oldBridgeSecret);
         }
     }
 

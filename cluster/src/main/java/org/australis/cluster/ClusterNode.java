@@ -82,9 +82,16 @@ public final class ClusterNode {
         new LatencyMonitor(endpoint, catalog).start();
     }
 
-    /** Returns whether the node has a copy of the catalog, without which it serves no client. */
     public boolean isReady() {
-        return catalog.getSnapshot().getVersion() > 0;
+        return describeUnreadiness().isEmpty();
+    }
+
+    /** Returns why the node cannot serve clients, or empty. */
+    public String describeUnreadiness() {
+        if (endpoint.authenticator().isOwnNodeRemoved()) {
+            return "the node has been removed from the cluster";
+        }
+        return catalog.getSnapshot().getVersion() > 0 ? "" : "the node has no copy of the catalog yet";
     }
 
     /** Completes when this node first runs or reads a scan. */

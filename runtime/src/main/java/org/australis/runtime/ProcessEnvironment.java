@@ -3,7 +3,6 @@ package org.australis.runtime;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -44,7 +43,7 @@ public final class ProcessEnvironment implements AutoCloseable {
                 new TcpTransport(loop, config, identity),
                 storage,
                 bootMemory,
-                new SplittableRandom(new SecureRandom().nextLong()),
+                new SecureRandom(),
                 Capacities.DEFAULT);
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);

@@ -25,7 +25,8 @@ final class FeedSessionHandler implements SessionHandler {
     @Override
     public void onMessage(Session session, WireReader message) {
         FeedRequest feedRequest = FeedRequest.read(message);
-        if (session.getPrincipal().role() != Role.NODE && !isPermittedForClient(feedRequest)) {
+        if ((session.getPrincipal().role() != Role.NODE && !isPermittedForClient(feedRequest))
+                || (session.isBridged() && feedRequest instanceof FeedRequest.Checkpoint)) {
             onClose(session);
             session.close();
             return;

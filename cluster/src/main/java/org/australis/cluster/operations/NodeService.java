@@ -88,6 +88,9 @@ public final class NodeService {
                                 && !entry.name().equals(endpoint.name()))
                         .map(NodeEntry::name)
                         .collect(Collectors.toSet()));
+        if (NodeEntry.findState(snapshot, endpoint.name()) == NodeState.REMOVED) {
+            endpoint.authenticator().recordOwnRemoval();
+        }
     }
 
     private CompletableFuture<NodeMethods.StopCheck> checkStop(Set<String> nodes) {

@@ -135,8 +135,10 @@ final class Upstream implements SessionHandler {
     }
 
     void send(FeedRequest request) {
-
-        session.send(request::write);
+        // A producer refuses a checkpoint report on a bridge.
+        if (!(session.isBridged() && request instanceof FeedRequest.Checkpoint)) {
+            session.send(request::write);
+        }
     }
 
     void close() {

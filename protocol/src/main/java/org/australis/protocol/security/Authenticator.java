@@ -22,6 +22,7 @@ public final class Authenticator {
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
     private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of());
     private volatile Set<String> removedNodes = Set.of();
+    private volatile boolean ownNodeRemoved;
 
     /**
      * Accepts no client before {@link #setTokens}, since any token may have been revoked.
@@ -62,6 +63,18 @@ public final class Authenticator {
         return removedNodes.contains(nodeName);
     }
 
+    /** Refuses all clients from now on, since this node learns of no further revocation. Call it on the event loop. */
+    public void recordOwnRemoval() {
+        if (!ownNodeRemoved) {
+            ownNodeRemoved = true;
+            revocationListeners.forEach(Runnable::run);
+        }
+    }
+
+    public boolean isOwnNodeRemoved() {
+        return ownNodeRemoved;
+    }
+
     /** Calls {@code listener} on the event loop after a token has been revoked or a node removed. */
     public void addRevocationListener(Runnable listener) {
         revocationListeners.add(listener);
@@ -75,8 +88,12 @@ public final class Authenticator {
                 && !principal.equals(tokens.principalsByHash().get(principal.tokenHash()));
     }
 
-    /** Throws UNAUTHORIZED for an invalid token, or UNAVAILABLE if the node's catalog copy is older than the token. */
+    /** Throws UNAUTHORIZED for an invalid token, or UNAVAILABLE if the node is removed or its catalog copy is older. */
     public Principal authenticateClient(String tokenText) {
+        if (ownNodeRemoved) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "the node has been removed from the cluster");
+        }
         Tokens current = tokens;
         BearerToken token = BearerToken.parse(tokenText);
         Principal principal = current.principalsByHash().get(token.hash());

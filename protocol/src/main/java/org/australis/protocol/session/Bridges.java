@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.australis.core.io.Transport;
 import org.australis.core.wire.WireReader;
@@ -11,14 +12,19 @@ import org.australis.core.wire.WireReader;
 /** A node's side of the {@link BridgeOffer}s of its clients, and of the connections that other nodes make through theirs. */
 final class Bridges {
     private final SealedConnection.Identity identity;
+    private final BooleanSupplier isSecretRevoked;
     private final Function<Transport.Connection, Transport.Handler> acceptor;
 
     private final Map<String, List<Offer>> offersByClient = new LinkedHashMap<>();
 
     private long nextConnectionId;
 
-    Bridges(SealedConnection.Identity identity, Function<Transport.Connection, Transport.Handler> acceptor) {
+    Bridges(
+            SealedConnection.Identity identity,
+            BooleanSupplier isSecretRevoked,
+            Function<Transport.Connection, Transport.Handler> acceptor) {
         this.identity = identity;
+        this.isSecretRevoked = isSecretRevoked;
         this.acceptor = acceptor;
     }
 
@@ -31,6 +37,9 @@ final class Bridges {
     }
 
     SessionHandler acceptConnection(Session session) {
+        if (isSecretRevoked.getAsBoolean()) {
+            return (source, _) -> source.close();
+        }
         SealedConnection connection = new SealedConnection(
                 identity, packet -> session.send(writer -> writer.writeBytes(packet)), session::close);
         connection.acceptDialer(acceptor.apply(connection));
@@ -49,7 +58,7 @@ final class Bridges {
 
     /** Connects through a client. Successive values of {@code attemptIndex} try each. Without one, the attempt never ends. */
     Transport.Connection openConnection(String targetName, int attemptIndex, Transport.Handler handler) {
-        if (offersByClient.isEmpty()) {
+        if (offersByClient.isEmpty() || isSecretRevoked.getAsBoolean()) {
             return new SealedConnection(identity, _ -> {}, () -> {});
         }
         return List.copyOf(offersByClient.values())

@@ -60,7 +60,7 @@ final class Dialer {
         messenger.getScheduler().execute(() -> {
             if (link != null) {
                 openSession(session);
-            } else if (!sessions.isEmpty()) {
+            } else if (!sessions.isEmpty() && !isNodeRemoved()) {
                 connector.connectDirectly(messenger.getClock().monotonicNanos(), false);
             }
         });
@@ -110,6 +110,13 @@ final class Dialer {
             }
             return link != null;
         }
+        if (isNodeRemoved()) {
+            connector.abandonAttempts();
+            if (link != null) {
+                link.close("the node has been removed");
+            }
+            return true;
+        }
         boolean isBroken = isBroken();
         if (isBroken && link != null) {
             distrustEndTime = now + DISTRUST_NANOS;
@@ -128,6 +135,10 @@ final class Dialer {
         }
         openPendingSessions(now);
         return true;
+    }
+
+    private boolean isNodeRemoved() {
+        return messenger.getAuthenticator().isRemovedNode(nodeName);
     }
 
     private boolean isBroken() {

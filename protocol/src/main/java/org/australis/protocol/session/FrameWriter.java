@@ -35,11 +35,13 @@ final class FrameWriter {
         this.creditBytes = creditBytes;
     }
 
-    static byte[] encodeRefusal(AustralisException cause) {
+    /** {@code isDialerRemoved} tells a node that it has been removed, which it can no longer learn from the catalog. */
+    static byte[] encodeRefusal(AustralisException cause, boolean isDialerRemoved) {
         WireWriter refusal = new WireWriter();
         refusal.writeByte(REFUSAL_FRAME);
         refusal.writeEnum(cause.code());
         refusal.writeString(String.valueOf(cause.getMessage()));
+        refusal.writeBoolean(isDialerRemoved);
         return refusal.toByteArray();
     }
 

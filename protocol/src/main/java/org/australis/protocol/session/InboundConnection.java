@@ -49,8 +49,11 @@ final class InboundConnection implements Transport.Handler {
     }
 
     private void authenticate(byte[] frame) {
+        boolean isDialerRemoved = false;
         try {
             Handshake handshake = Handshake.decode(frame);
+            isDialerRemoved = handshake.peerKind() != Handshake.PeerKind.CLIENT
+                    && messenger.getAuthenticator().isRemovedNode(handshake.name());
             Principal principal = messenger.authenticatePeer(handshake, connection);
             handshakeTimer.cancel();
             link = new Link(messenger, connection, handshake.name(), principal, handshake.trafficClass(), null);
@@ -64,7 +67,7 @@ final class InboundConnection implements Transport.Handler {
             }
             // Closing with unread input would reset the connection and could discard the refusal, so the peer or the
             // handshake timer closes it.
-            connection.send(FrameWriter.encodeRefusal(exception));
+            connection.send(FrameWriter.encodeRefusal(exception, isDialerRemoved));
         }
     }
 }

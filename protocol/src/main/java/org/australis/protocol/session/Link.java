@@ -95,6 +95,10 @@ final class Link {
         return connection instanceof Tunnel;
     }
 
+    boolean isBridged() {
+        return connection instanceof SealedConnection;
+    }
+
     boolean hasReceivedFrame() {
         return hasReceivedFrame;
     }
@@ -184,6 +188,9 @@ final class Link {
                 String message = "node " + peerName + " refused the connection: " + reader.readString();
                 dialer.onRefusal(new AustralisException(code, message));
                 close(message);
+                if (reader.remaining() > 0 && reader.readBoolean() && !isBridged()) {
+                    messenger.getAuthenticator().recordOwnRemoval();
+                }
                 return;
             }
             if (frameType != FrameWriter.DATA_FRAME) {
@@ -205,7 +212,7 @@ final class Link {
         if (!closed) {
             LOGGER.warn("Closing the connection with {}, which is {}: {}", peerName, principal, cause.getMessage());
             writer.sendFrame();
-            connection.send(FrameWriter.encodeRefusal(cause));
+            connection.send(FrameWriter.encodeRefusal(cause, false));
             close("the peer was refused");
         }
     }
@@ -296,9 +303,8 @@ final class Link {
             refusePeer(principal.createForbiddenError("service " + service));
             return;
         }
-        // A removed node still has the bridge secret, which proves any name, so the secret grants only what bridges
-        // need.
-        if (connection instanceof SealedConnection && service != Service.FEED) {
+        // The bridge secret proves any name, so it grants only what bridges need.
+        if (isBridged() && service != Service.FEED) {
             refusePeer(new AustralisException(
                     AustralisException.Code.FORBIDDEN, "a bridged connection does not permit service " + service));
             return;

@@ -75,8 +75,10 @@ public final class SessionMessenger implements Messenger {
 
     /** Lets this node connect through clients. All nodes share {@code secret}, and no client has it. */
     public void enableBridges(String secret) {
-        Bridges enabled =
-                new Bridges(new SealedConnection.Identity(name, secret, environment.random()), this::acceptConnection);
+        Bridges enabled = new Bridges(
+                new SealedConnection.Identity(name, secret, environment.random()),
+                this::isBridgeSecretRevoked,
+                this::acceptConnection);
         listen(Service.BRIDGE_OFFER, session -> {
             lastBridgeOfferNanos = getClock().monotonicNanos();
             return enabled.acceptOffer(session);
@@ -139,6 +141,10 @@ public final class SessionMessenger implements Messenger {
 
     Scheduler getScheduler() {
         return environment.scheduler();
+    }
+
+    Authenticator getAuthenticator() {
+        return authenticator;
     }
 
     RelaySelector getRelaySelector() {
@@ -229,12 +235,19 @@ public final class SessionMessenger implements Messenger {
         return new InboundConnection(this, connection);
     }
 
+    /** A removed node keeps the secret, until the update of the configuration that omits the node replaces it. */
+    private boolean isBridgeSecretRevoked() {
+        return config.nodes().stream().anyMatch(node -> authenticator.isRemovedNode(node.name()));
+    }
+
     private void closeRevokedLinks() {
-        linksByPeer.values().stream()
-                .flatMap(List::stream)
-                .filter(link -> authenticator.isRevoked(link.getPrincipal()))
-                .toList()
-                .forEach(link -> link.refusePeer(Authenticator.createInvalidTokenError()));
+        for (Link link : linksByPeer.values().stream().flatMap(List::stream).toList()) {
+            if (authenticator.isRevoked(link.getPrincipal())) {
+                link.refusePeer(Authenticator.createInvalidTokenError());
+            } else if (authenticator.isOwnNodeRemoved() || (link.isBridged() && isBridgeSecretRevoked())) {
+                link.close("a node has been removed");
+            }
+        }
     }
 
     private void flushLinks() {

@@ -45,6 +45,11 @@ public record ClusterCredentials(Path directory) {
         }
     }
 
+    /** Replaces the secret that the nodes of a cluster with TLS share. */
+    public void replaceBridgeSecret() throws IOException {
+        SecretFiles.writeSecret(getBridgeSecretFile(), SecretFiles.generateSecret() + "\n");
+    }
+
     /** Creates the authority unless it exists, and issues a new key and certificate to each node. */
     public void issueCertificates(ClusterConfig config) throws IOException {
         Path authorityKeyFile = directory.resolve("ca.key");

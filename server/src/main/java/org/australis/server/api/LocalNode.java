@@ -41,20 +41,23 @@ public record LocalNode(ProcessEnvironment process, ClusterNode clusterNode, Aus
 
     /** Throws UNAVAILABLE unless the event loop runs a task in time. */
     void checkHealth() {
-        requireOnLoop(() -> true, "the event loop has not answered within " + HEALTH_TIMEOUT_SECONDS + " s");
+        requireNoProblem(() -> "");
     }
 
     /** A node that is cut off from the catalog stays ready, since it still serves its region. */
     void checkReadiness() {
-        checkHealth();
-        requireOnLoop(clusterNode::isReady, "the node has no copy of the catalog yet");
+        requireNoProblem(clusterNode::describeUnreadiness);
     }
 
-    private void requireOnLoop(Supplier<Boolean> condition, String message) {
-        if (!process.compute(condition)
-                .completeOnTimeout(false, HEALTH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join()) {
-            throw new AustralisException(AustralisException.Code.UNAVAILABLE, message);
+    private void requireNoProblem(Supplier<String> problemSupplier) {
+        String problem = process.compute(problemSupplier)
+                .completeOnTimeout(
+                        "the event loop has not answered within " + HEALTH_TIMEOUT_SECONDS + " s",
+                        HEALTH_TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS)
+                .join();
+        if (!problem.isEmpty()) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, problem);
         }
     }
 }
