@@ -26,7 +26,8 @@ public final class FileFormats {
 
     public static final FileFormat TEMPORARY_SPOOL = new FileFormat("ASPL", 1);
 
-    public static final FileFormat ALERT_STATE = new FileFormat("AALT", 1);
+    /** A snapshot of version 2 can have key tolerances. */
+    public static final FileFormat ALERT_STATE = new FileFormat("AALT", 2, 1);
 
     private static final List<FileFormat> ALL = List.of(
             CATALOG_COPY,
