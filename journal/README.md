@@ -13,6 +13,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [catalog-on-microraft](catalog-on-microraft.md) | The catalog on MicroRaft |
 | [catalog-voter-recovery](catalog-voter-recovery.md) | Recovery of a catalog voter without a timeout |
 | [chunked-output](chunked-output.md) | A step that emits too much is repeated with an earlier boundary |
+| [clock-skew](clock-skew.md) | Input that is dated ahead of the clock |
 | [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
 | [console](console.md) | The console and the cause of a wait |

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CookbookTest {
     private static final Path MEERTRAP = Path.of("..", "examples", "meertrap");
     private static final Path COOKBOOK = Path.of("..", "examples", "cookbook");
-    private static final String CATALOGUE_END = "2027-01-31T14:00:00Z";
+    private static final String CATALOGUE_END = "2026-01-31T14:00:00Z";
     private static final Map<String, Path> FILES_BY_TABLE = Map.of(
             "detections", MEERTRAP.resolve("meertrap/test_clusterer_candidates.spccl.log"),
             "pulsars", MEERTRAP.resolve("atnf/psrcat_v167.txt"),
@@ -128,7 +128,7 @@ class CookbookTest {
                     .doesNotContain("stage 9:");
 
             runOnCluster(path, "sql", "-e", """
-                    CREATE QUERY late WITH (start = '2027-01-31 13:05:00') AS
+                    CREATE QUERY late WITH (start = '2026-01-31 13:05:00') AS
                     SELECT s.name FROM hits h JOIN sources FOR SYSTEM_TIME AS OF h.ts AS s ON NOT s.retracted WHERE h.site = 'north'""");
             assertThat(readStableOutput(path, "late").lines()).containsExactly("name", "pulsar-1", "repeater-1");
         }
@@ -157,7 +157,7 @@ class CookbookTest {
     private static List<String> readRows(String query) throws IOException {
         return Files.readAllLines(outputDirectory.resolve(query + ".csv")).stream()
                 .skip(1)
-                .map(line -> line.replace("2027-01-31T", ""))
+                .map(line -> line.replace("2026-01-31T", ""))
                 .toList();
     }
 

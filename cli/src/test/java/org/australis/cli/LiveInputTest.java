@@ -99,6 +99,7 @@ class LiveInputTest extends SingleNodeFixture {
     @Test
     void theClockKeepsAQuietStreamStableWithoutPassingItsBacklog() throws Exception {
         createTable("quiet", 1, 2);
+        runCommand("sql", "-e", "ALTER TABLE quiet SET (max_clock_skew = '2h')").assertSuccess();
         Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
         runCommand("ingest", "quiet", writeFile(), "--stream=2", "--until", start.plusSeconds(3600))
                 .assertSuccess();

@@ -76,7 +76,12 @@ public final class ClusterNode {
         status.start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
-            new VersionCleaner(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
+            new VersionCleaner(
+                            endpoint.scheduler(),
+                            endpoint.environment().clock(),
+                            catalog,
+                            status::fetchFragmentStatuses)
+                    .start();
             new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
         }
         new LatencyMonitor(endpoint, catalog).start();

@@ -119,8 +119,10 @@ final class MemberConnection {
     void sendHeartbeat(List<String> streams, boolean waiting) {
         if (liveSession.isOpen() && endpoint.monotonicNanos() >= nextHeartbeatNanos) {
             nextHeartbeatNanos = endpoint.monotonicNanos() + HEARTBEAT_PERIOD_NANOS;
-            liveSession.send(
-                    new SourceMessage.Heartbeat(streams.subList(declaredStreamCount, streams.size()), waiting)::write);
+            liveSession.send(new SourceMessage.Heartbeat(
+                    streams.subList(declaredStreamCount, streams.size()),
+                    waiting,
+                    endpoint.environment().clock().wallNanos())::write);
             declaredStreamCount = streams.size();
         }
     }

@@ -127,7 +127,8 @@ public final class AdminService {
                             .map(stream -> new StreamDescription(
                                     stream.name(), stream.site(), stream.region(), stream.start()))
                             .toList(),
-                    membersByRegion);
+                    membersByRegion,
+                    endpoint.environment().clock().wallNanos());
         });
     }
 

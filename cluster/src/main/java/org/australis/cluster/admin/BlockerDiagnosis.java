@@ -55,10 +55,17 @@ final class BlockerDiagnosis {
                     failure.cause() == FailureEntry.Cause.STATE_LOST ? Cause.RECOVERY : Cause.QUERY_FAILED,
                     failure.reason()));
         }
-        List<Blocker> blockers = new ArrayList<>();
+        ClockDiagnosis clocks = new ClockDiagnosis(
+                query,
+                streamsByPartition.values().stream().flatMap(List::stream).toList(),
+                liveFrontier);
+        List<Blocker> blockers = new ArrayList<>(clocks.listBlockers(missing));
         for (MissingInput input : missing) {
+            if (clocks.explainsInput(input)) {
+                continue;
+            }
             List<Blocker> sourceBlockers = diagnoseSources(
-                    input, Math.max(liveFrontier, Timestamps.add(input.since(), query.maxDelayNanos() / 2)));
+                    input, Math.max(liveFrontier, Timestamps.add(input.since(), query.maxDelayNanos() / 2)), clocks);
             Optional<Blocker> producerBlocker = diagnoseNodes(input, listProducers(query, input));
             // A source fails over to another member, so a member that does not answer cannot explain its silence.
             boolean isCausedBySource = !sourceBlockers.isEmpty()
@@ -77,7 +84,7 @@ final class BlockerDiagnosis {
     }
 
     /** Groups the absent sites whose streams are behind {@code expectedFrontier} by the state of their sources. */
-    private List<Blocker> diagnoseSources(MissingInput input, long expectedFrontier) {
+    private List<Blocker> diagnoseSources(MissingInput input, long expectedFrontier, ClockDiagnosis clocks) {
         if (input.cause() != MissingInput.Cause.ABSENT || !reachableRegions.contains(input.region())) {
             return List.of();
         }
@@ -85,7 +92,9 @@ final class BlockerDiagnosis {
         for (StreamStatus stream :
                 streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of())) {
             String site = stream.site().isEmpty() ? stream.name() : stream.site();
-            if (stream.liveFrontier() < expectedFrontier && input.sites().contains(site)) {
+            if (stream.liveFrontier() < expectedFrontier
+                    && input.sites().contains(site)
+                    && !clocks.explainsStream(stream)) {
                 sitesByCause
                         .computeIfAbsent(
                                 stream.sourceConnected() ? Cause.PIPELINE_SILENT : Cause.SOURCE_DOWN,

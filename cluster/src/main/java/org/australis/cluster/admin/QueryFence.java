@@ -1,15 +1,15 @@
 package org.australis.cluster.admin;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.streams.PartitionCaller;
-import org.australis.cluster.ingest.streams.StreamMethods;
+import org.australis.cluster.ingest.streams.TableFence;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
@@ -19,12 +19,11 @@ import org.australis.protocol.admin.Futures;
 
 /**
  * A fence in every partition of a query's tables. A replica passes it only with a catalog that has resolved it, so the
- * transaction that resolves it can end the query's output at or after {@code time}.
+ * transaction that resolves it can end the query's output at or after {@link #computeBoundary}.
  *
  * @param tables the entries that resolve the fence
- * @param closedStreamsByTable the names of the streams that were closed at the fence
  */
-record QueryFence(long time, List<TableEntry> tables, Map<String, Set<String>> closedStreamsByTable) {
+record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable) {
     /** If the caller does not resolve the fence, the primaries do so after a timeout. */
     static CompletableFuture<QueryFence> commitFence(
             PartitionCaller caller, CatalogSnapshot snapshot, QueryEntry query) {
@@ -34,18 +33,11 @@ record QueryFence(long time, List<TableEntry> tables, Map<String, Set<String>> c
                                 caller.commitFences(snapshot, table.definition().name(), table.membershipVersion()))
                         .toList())
                 .thenApply(fencesByTable -> {
-                    long time = Timestamps.BEGINNING;
-                    Map<String, Set<String>> closedStreamsByTable = new TreeMap<>();
+                    Map<String, TableFence> fences = new TreeMap<>();
                     for (int index = 0; index < tables.size(); index++) {
-                        for (StreamMethods.FenceResult fence : fencesByTable.get(index)) {
-                            time = Math.max(time, fence.time());
-                            closedStreamsByTable
-                                    .computeIfAbsent(
-                                            tables.get(index).definition().name(), _ -> new HashSet<>())
-                                    .addAll(fence.closedStreams());
-                        }
+                        fences.put(tables.get(index).definition().name(), fencesByTable.get(index));
                     }
-                    return new QueryFence(time, tables, closedStreamsByTable);
+                    return new QueryFence(tables, fences);
                 });
     }
 
@@ -68,9 +60,28 @@ record QueryFence(long time, List<TableEntry> tables, Map<String, Set<String>> c
     /** Returns whether the fence limits the query's output. It does not if all streams were closed before it. */
     boolean limitsQuery(CatalogSnapshot snapshot, QueryEntry query) {
         return streamFencedScans(query)
-                .anyMatch(scan -> !closedStreamsByTable
-                        .getOrDefault(query.plan().scans().get(scan).table(), Set.of())
+                .anyMatch(scan -> !Set.copyOf(getFence(query, scan).listClosedNames())
                         .containsAll(listStreamNames(snapshot, query, scan)));
+    }
+
+    /** Returns the latest time of the tables, or a later one that the query's stable output may have reached. */
+    long computeBoundary(CatalogSnapshot snapshot, QueryEntry query) {
+        long outputLimit = streamFencedScans(query)
+                .boxed()
+                .flatMapToLong(scan -> {
+                    Set<String> names = Set.copyOf(listStreamNames(snapshot, query, scan));
+                    return getFence(query, scan).findOutputLimit(stream -> names.contains(stream.name())).stream();
+                })
+                .min()
+                .orElse(Timestamps.BEGINNING);
+        return fencesByTable.values().stream()
+                .mapToLong(TableFence::resolveLatestTime)
+                .reduce(outputLimit, Math::max);
+    }
+
+    private TableFence getFence(QueryEntry query, int scan) {
+        return Objects.requireNonNull(
+                fencesByTable.get(query.plan().scans().get(scan).table()));
     }
 
     /** The right side of a temporal join can be dated far ahead, and the left side limits the output without it. */

@@ -92,7 +92,12 @@ final class QueryReplacer {
         }
         long recordStart = oldVersion.computeRecordStart();
         long boundary = VersionPlanner.putVersions(
-                draft, oldVersion, candidate, hasEmptyScan ? recordStart : Math.max(recordStart, fence.time()));
+                draft,
+                oldVersion,
+                candidate,
+                hasEmptyScan
+                        ? recordStart
+                        : Math.max(recordStart, fence.computeBoundary(draft.getSnapshot(), oldVersion)));
         if (hasEmptyScan && boundary > recordStart) {
             throw createRefusal(
                     oldVersion,

@@ -31,6 +31,7 @@ final class SchemaEditor {
         return statement.position().locateErrors(() -> switch (statement) {
             case Statement.CreateTable table -> createTable(table.definition());
             case Statement.ResumeQuery resume -> resumeQuery(resume.name());
+            case Statement.AlterTable change -> alterTable(change);
             case Statement.DropQuery drop -> dropQuery(drop);
             case Statement.DropView drop -> dropView(drop);
             case Statement.DropTable drop -> dropTable(drop);
@@ -42,6 +43,19 @@ final class SchemaEditor {
         requireUnusedName(definition.name());
         draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
         return "created table " + definition.name();
+    }
+
+    private String alterTable(Statement.AlterTable change) {
+        TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
+        if (table.definition().reference()) {
+            throw AustralisException.invalid("'" + change.table() + "' is a reference table, which has no event time");
+        }
+        draft.putEntry(
+                TableEntry.KIND,
+                change.table(),
+                new TableEntry(
+                        table.definition().withOptions(change.options()), table.membershipVersion(), table.streams()));
+        return "altered table " + change.table();
     }
 
     private String createView(Statement.CreateView view) {

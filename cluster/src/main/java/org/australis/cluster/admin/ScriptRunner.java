@@ -145,6 +145,7 @@ final class ScriptRunner {
         return statement instanceof Statement.CreateTable
                 || statement instanceof Statement.CreateView
                 || statement instanceof Statement.CreateQuery
+                || statement instanceof Statement.AlterTable
                 || statement instanceof Statement.DropTable
                 || statement instanceof Statement.DropView
                 || statement instanceof Statement.ResumeQuery

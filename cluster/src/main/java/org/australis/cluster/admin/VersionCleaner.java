@@ -8,7 +8,9 @@ import java.util.function.Function;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.ingest.RetentionClock;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
@@ -27,14 +29,18 @@ public final class VersionCleaner {
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
+    private final Clock clock;
+    private final Map<Long, RetentionClock> retentionClocksById = new HashMap<>();
     private boolean isScheduled;
 
     /** {@code statusFetcher} returns the fragments of a node. */
     public VersionCleaner(
             Scheduler scheduler,
+            Clock clock,
             Catalog catalog,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.scheduler = scheduler;
+        this.clock = clock;
         this.catalog = catalog;
         this.statusFetcher = statusFetcher;
     }
@@ -55,7 +61,9 @@ public final class VersionCleaner {
     private void runRound() {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         Map<String, CompletableFuture<List<FragmentStatus>>> statusesByNode = new HashMap<>();
-        for (QueryEntry version : listPendingVersions(snapshot)) {
+        List<QueryEntry> versions = listPendingVersions(snapshot);
+        retentionClocksById.keySet().removeIf(id -> versions.stream().noneMatch(version -> version.id() == id));
+        for (QueryEntry version : versions) {
             Futures.addCallbacks(
                     RecordReplicas.fetchStatuses(version, node -> statusesByNode.computeIfAbsent(node, statusFetcher))
                             .thenCompose(outputs -> cleanVersion(snapshot, version, outputs)),
@@ -93,9 +101,12 @@ public final class VersionCleaner {
                 >= version.span().to();
     }
 
-    private static boolean hasExpiredStart(QueryEntry version, FragmentStatus output) {
+    private boolean hasExpiredStart(QueryEntry version, FragmentStatus output) {
+        RetentionClock retentionClock = retentionClocksById.computeIfAbsent(version.id(), _ -> new RetentionClock());
         return output.stableFrontier() != Timestamps.END
-                && Timestamps.subtract(output.stableFrontier(), version.retentionNanos())
+                && Timestamps.subtract(
+                                retentionClock.advanceTime(output.stableFrontier(), clock.wallNanos()),
+                                version.retentionNanos())
                         > version.computeRecordStart();
     }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.australis.cluster.ingest.RetentionClock;
 import org.australis.cluster.metadata.FailureEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
@@ -37,6 +38,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private static final long CHECKPOINT_PERIOD_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
+    private final RetentionClock retentionClock = new RetentionClock();
     private final FailureRecorder failures;
     private final ConsumerCheckpoints consumerCheckpoints;
     private final DeployedQuery query;
@@ -446,6 +448,9 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         }
         return cursor == Timestamps.END
                 ? Timestamps.BEGINNING
-                : Timestamps.subtract(cursor, query.getEntry().retentionNanos());
+                : Timestamps.subtract(
+                        retentionClock.advanceTime(
+                                cursor, endpoint.environment().clock().wallNanos()),
+                        query.getEntry().retentionNanos());
     }
 }

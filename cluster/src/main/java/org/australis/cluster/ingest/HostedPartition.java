@@ -2,6 +2,7 @@ package org.australis.cluster.ingest;
 
 import java.io.UncheckedIOException;
 import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.ingest.admission.ClockGuard;
 import org.australis.cluster.ingest.admission.Sequencer;
 import org.australis.cluster.ingest.admission.SourceGateway;
 import org.australis.cluster.ingest.log.EncodedEntry;
@@ -15,8 +16,10 @@ import org.australis.cluster.ingest.streams.CatalogReconciler;
 import org.australis.cluster.ingest.streams.PauseFiller;
 import org.australis.cluster.ingest.streams.StreamCoordinator;
 import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
@@ -32,6 +35,7 @@ final class HostedPartition implements Member.Listener {
     private static final String DEFAULT_RETENTION = "7d";
 
     private final Endpoint endpoint;
+    private final Catalog catalog;
     private final long retentionNanos;
     private final PartitionStore store;
     private final Member member;
@@ -41,6 +45,9 @@ final class HostedPartition implements Member.Listener {
     private final CatalogReconciler reconciler;
     private final PauseFiller pauseFiller;
     private final TrimLimit trimLimit;
+    private final RetentionClock retentionClock = new RetentionClock();
+    private ClockSkew clockSkew = ClockSkew.DEFAULT;
+    private long clockSkewVersion;
     private long nextMaintenanceNanos;
 
     HostedPartition(
@@ -53,13 +60,15 @@ final class HostedPartition implements Member.Listener {
             String directory,
             long maxChunkBytes) {
         this.endpoint = endpoint;
+        this.catalog = catalog;
         String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
         retentionNanos = retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
         store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
         member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
         sequencer = new Sequencer(member);
-        gateway = new SourceGateway(member, sequencer);
-        coordinator = new StreamCoordinator(member, gateway::isSourceConnected);
+        ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
+        gateway = new SourceGateway(member, sequencer, clockGuard);
+        coordinator = new StreamCoordinator(member, gateway::isSourceConnected, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
         trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
@@ -140,9 +149,23 @@ final class HostedPartition implements Member.Listener {
         }
     }
 
+    /** ALTER TABLE can change the option. */
+    private ClockSkew getClockSkew() {
+        String table = member.getEntry().id().table();
+        long version = catalog.getSnapshot().getEntryVersion(TableEntry.KIND, table);
+        if (version != clockSkewVersion && version != 0) {
+            clockSkewVersion = version;
+            clockSkew = ClockSkew.fromTable(
+                    catalog.getSnapshot().get(TableEntry.KIND, table).definition());
+        }
+        return clockSkew;
+    }
+
     private void runMaintenance() {
         gateway.announceCommit(true);
-        long expiredBefore = Timestamps.subtract(store.getCommitted().computeCompleteTime(), retentionNanos);
+        long completeTime = retentionClock.advanceTime(
+                store.getCommitted().computeCompleteTime(), member.getClocks().getMedianTime());
+        long expiredBefore = Timestamps.subtract(completeTime, retentionNanos);
         long limit = trimLimit.requestLimit(store.getLog().findTrimmableEnd(expiredBefore));
         long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);

@@ -60,7 +60,7 @@ public interface PartitionView {
 
     /**
      * Returns the time up to which output may be stable for a consumer that knows the table at {@code membershipVersion}:
-     * the time of the first committed fence of a later version, or {@code Timestamps.END}.
+     * the smallest time of the committed fences of later versions, or {@code Timestamps.END}.
      */
     long getFenceTime(long membershipVersion);
 

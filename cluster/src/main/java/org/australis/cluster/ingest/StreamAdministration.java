@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.replication.Probes;
 import org.australis.cluster.ingest.streams.PartitionCaller;
+import org.australis.cluster.ingest.streams.SiteTimes;
 import org.australis.cluster.ingest.streams.StreamCreator;
 import org.australis.cluster.ingest.streams.StreamMethods;
 import org.australis.cluster.metadata.PartitionEntry;
@@ -70,9 +71,9 @@ public final class StreamAdministration {
     /** Returns the latest event time of the partitions that answer, or {@code Timestamps.BEGINNING} before any input. */
     public CompletableFuture<Long> findLatestTime(String table) {
         return describePartitions(table, false)
-                .thenApply(descriptions -> descriptions.stream()
-                        .mapToLong(StreamMethods.Description::latestTime)
-                        .reduce(Timestamps.BEGINNING, Math::max));
+                .thenApply(descriptions -> SiteTimes.resolveLatest(descriptions.stream()
+                        .map(StreamMethods.Description::latest)
+                        .toList()));
     }
 
     /** Returns the status of each stream. The state is "unknown" where no member of the partition answers. */
@@ -93,7 +94,9 @@ public final class StreamAdministration {
                                     stream.start(),
                                     stream.start(),
                                     List.of(),
-                                    false)))
+                                    false,
+                                    endpoint.environment().clock().wallNanos(),
+                                    Timestamps.BEGINNING)))
                     .toList();
         });
     }

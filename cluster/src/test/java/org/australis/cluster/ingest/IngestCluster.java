@@ -210,7 +210,8 @@ final class IngestCluster {
                         .map(stream -> new AdminMethods.StreamDescription(
                                 stream.name(), stream.site(), stream.region(), stream.start()))
                         .toList(),
-                membersByRegion);
+                membersByRegion,
+                0);
     }
 
     private boolean reachesCatalog(String node) {

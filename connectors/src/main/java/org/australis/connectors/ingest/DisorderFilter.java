@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.batch.Batch;
@@ -14,7 +15,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 
 /**
- * Tracks the boundary of unbounded input, and rejects the rows behind it. Apart from {@link #advanceBoundary}, the outcome
+ * Tracks the boundary of unbounded input, and rejects the rows behind it. Apart from {@link #advanceBoundary} and the clock skew, the outcome
  * depends on the input alone, so a repeated ingest sends the same rows.
  */
 public final class DisorderFilter {
@@ -27,13 +28,15 @@ public final class DisorderFilter {
     private final String timeColumn;
     private final long maxDisorderNanos;
     private final int senderCount;
+    private final UnaryOperator<RowChunk> skewFilter;
     private final NavigableMap<Long, Integer> markerCounts = new TreeMap<>();
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
     private String boundaryOrigin = "";
 
     /** {@code maxDisorderNanos} is {@code Timestamps.END} if rows do not advance the boundary. */
-    DisorderFilter(TableDefinition table, long maxDisorderNanos, int senderCount) {
+    DisorderFilter(TableDefinition table, long maxDisorderNanos, int senderCount, UnaryOperator<RowChunk> skewFilter) {
+        this.skewFilter = skewFilter;
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.maxDisorderNanos = maxDisorderNanos;
         this.senderCount = senderCount;
@@ -62,7 +65,8 @@ public final class DisorderFilter {
     }
 
     /** Returns the accepted rows of a chunk, and passes on its bad and late rows in line order. */
-    public Batch filterRows(RowChunk chunk, Consumer<Rejection> rejectionConsumer) {
+    public Batch filterRows(RowChunk readChunk, Consumer<Rejection> rejectionConsumer) {
+        RowChunk chunk = skewFilter.apply(readChunk);
         chunk.getMarker().ifPresent(this::addMarker);
         Batch rows = chunk.getRows();
         List<Rejection> rejections = new ArrayList<>(chunk.getRejections());

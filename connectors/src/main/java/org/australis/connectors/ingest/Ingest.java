@@ -47,10 +47,11 @@ public final class Ingest {
             return;
         }
         sendFeed(
-                (table, layout, streams) -> new ReaderFeed(
+                (table, layout, streams, skewFilter) -> new ReaderFeed(
                         new InputReader(table, layout, inputs, _ -> streams),
-                        options.isUnbounded() ? options.boundaries().createFilter(table, layout) : null,
-                        options.boundaries()),
+                        options.isUnbounded() ? options.boundaries().createFilter(table, layout, skewFilter) : null,
+                        options.boundaries(),
+                        skewFilter),
                 rejections);
     }
 
@@ -82,7 +83,7 @@ public final class Ingest {
         List<RunDirectory> earlierRuns = root == null ? List.of() : RunDirectory.listExisting(root, table);
         RunDirectory directory = root != null && options.isUnbounded() ? RunDirectory.selectNew(root, table) : null;
         try (Source source = openSource(directory);
-                RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner);
+                RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, target.createSkewFilter());
                 IngestProgress progress = new IngestProgress(messages);
                 SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, progress, messages)) {
             StreamPump pump = new StreamPump(target, options, source, progress, recovery, directory);

@@ -30,6 +30,7 @@ final class IngestTarget {
     private final AustralisClient client;
     private final Consumer<String> messages;
     private final TableDescription description;
+    private final long nodeClockOffset;
     private final Map<Object, StreamDescription> streamsByValue = new LinkedHashMap<>();
     private final Map<String, StreamStatus> statuses = new HashMap<>();
 
@@ -37,6 +38,7 @@ final class IngestTarget {
         this.client = client;
         this.messages = messages;
         description = retryCall(() -> client.describeTable(table));
+        nodeClockOffset = description.clockTime() - System.nanoTime();
         description
                 .streams()
                 .forEach(stream ->
@@ -45,6 +47,10 @@ final class IngestTarget {
 
     TableDefinition getTable() {
         return description.definition();
+    }
+
+    ClockSkewFilter createSkewFilter() {
+        return new ClockSkewFilter(getTable(), nodeClockOffset);
     }
 
     int getStreamCount() {

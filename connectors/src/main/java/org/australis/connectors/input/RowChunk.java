@@ -1,7 +1,12 @@
 package org.australis.connectors.input;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 
@@ -56,6 +61,26 @@ public final class RowChunk {
     /** Returns the records that yielded no row, in input order. */
     public List<Rejection> getRejections() {
         return rejections;
+    }
+
+    /** Returns the chunk with its rows at or after {@code time} turned into rejections. */
+    public RowChunk rejectRowsFrom(long time, String column, LongFunction<String> describeCause) {
+        int[] keptRows = IntStream.range(0, rows.rowCount())
+                .filter(row -> rows.times()[row] < time)
+                .toArray();
+        if (keptRows.length == rows.rowCount()) {
+            return this;
+        }
+        Stream<Rejection> newRejections = IntStream.range(0, rows.rowCount())
+                .filter(row -> rows.times()[row] >= time)
+                .mapToObj(row -> createRejection(row, column, describeCause.apply(rows.times()[row])));
+        return new RowChunk(
+                inputName,
+                rows.gather(keptRows, keptRows.length),
+                Arrays.stream(keptRows).mapToObj(rowRecords::get).toList(),
+                Stream.concat(rejections.stream(), newRejections)
+                        .sorted(Comparator.comparingLong(Rejection::line))
+                        .toList());
     }
 
     long getLineNumber(int row) {

@@ -1,10 +1,12 @@
 package org.australis.connectors.kafka;
 
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.australis.connectors.ingest.BoundaryOptions;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.MessageConverter;
+import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.schema.TableDefinition;
 
@@ -23,10 +25,11 @@ public record KafkaInput(
         Consumer<String> messages)
         implements RowFeed.Factory {
     @Override
-    public RowFeed openFeed(TableDefinition table, InputLayout layout, StreamAssigner streams) {
+    public RowFeed openFeed(
+            TableDefinition table, InputLayout layout, StreamAssigner streams, UnaryOperator<RowChunk> skewFilter) {
         return new KafkaFeed(
                 this,
                 MessageConverter.createFactory(topic, table, layout, streams),
-                () -> boundaries.createFilter(table, layout));
+                () -> boundaries.createFilter(table, layout, skewFilter));
     }
 }

@@ -71,6 +71,7 @@ public final class LocalScript {
             case Statement.DropView drop -> requireNothingToDrop(drop, drop.name(), drop.ifExists());
             case Statement.AlterStream _,
                     Statement.AlterSite _,
+                    Statement.AlterTable _,
                     Statement.ForceRecovery _,
                     Statement.ResumeQuery _,
                     Statement.ExplainQuery _,

@@ -79,7 +79,8 @@ class PartitionReaderTest {
             Set<Long> lateOffsets) {
         Queue<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
         PartitionCursor cursor = new PartitionCursor(
-                new BoundaryOptions(Duration.ofSeconds(10), null, 1).createFilter(TABLE, LAYOUT), start);
+                new BoundaryOptions(Duration.ofSeconds(10), null, 1).createFilter(TABLE, LAYOUT, chunk -> chunk),
+                start);
         PartitionReader reader = new PartitionReader(
                 cursor,
                 MessageConverter.createFactory("t", TABLE, LAYOUT, StreamAssigner.createEmpty(TABLE))

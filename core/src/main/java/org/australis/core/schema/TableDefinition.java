@@ -2,6 +2,7 @@ package org.australis.core.schema;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * A stream table or a reference table. A column index is -1 where the table has no such column.
@@ -27,5 +28,12 @@ public record TableDefinition(
             int siteColumn,
             Map<String, String> options) {
         this(name, schema, reference, timeColumn, streamColumn, siteColumn, options, List.of());
+    }
+
+    /** Returns the table with some options added or replaced. */
+    public TableDefinition withOptions(Map<String, String> changedOptions) {
+        Map<String, String> merged = new TreeMap<>(options);
+        merged.putAll(changedOptions);
+        return new TableDefinition(name, schema, reference, timeColumn, streamColumn, siteColumn, merged, primaryKey);
     }
 }

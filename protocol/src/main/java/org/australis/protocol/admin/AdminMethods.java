@@ -128,9 +128,13 @@ public final class AdminMethods {
      * What a source needs to know.
      *
      * @param membersByRegion the nodes of each region's ingest partition, primary first
+     * @param clockTime the answering node's wall clock
      */
     public record TableDescription(
-            TableDefinition definition, List<StreamDescription> streams, Map<String, List<String>> membersByRegion) {}
+            TableDefinition definition,
+            List<StreamDescription> streams,
+            Map<String, List<String>> membersByRegion,
+            long clockTime) {}
 
     /** A stream. {@code site} is empty if it has none, and {@code start} is the time before which it has no rows. */
     public record StreamDescription(String name, String site, String region, long start) {}

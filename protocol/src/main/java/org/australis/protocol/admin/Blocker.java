@@ -19,6 +19,8 @@ public record Blocker(MissingInput input, Cause cause, String detail) {
         /** Every replica of a fragment has stopped with an error. */
         QUERY_FAILED,
         /** No fault remains: a backlog is being processed, or a replica set is changing. */
-        RECOVERY
+        RECOVERY,
+        /** The site's time is ahead of the cluster's clock. */
+        CLOCK_AHEAD
     }
 }

@@ -44,7 +44,12 @@ public record ClusterStatus(
             boolean overloaded,
             String catalogProblem) {}
 
-    /** A stream. {@code state} is active, paused, closed or unknown. A pause or close abandons its holes. */
+    /**
+     * A stream. {@code state} is active, paused, closed or unknown. A pause or close abandons its holes.
+     *
+     * @param clockTime the wall clock of its ingest members
+     * @param refusedTime the time of its last segment if that exceeded {@code max_clock_skew}, or else BEGINNING
+     */
     public record StreamStatus(
             String table,
             String name,
@@ -54,7 +59,9 @@ public record ClusterStatus(
             long committedFrontier,
             long liveFrontier,
             List<Span> abandonedSpans,
-            boolean sourceConnected) {}
+            boolean sourceConnected,
+            long clockTime,
+            long refusedTime) {}
 
     /** A query. The state, frontiers and missing input are those of its most advanced output replica. */
     public record QueryStatus(

@@ -32,7 +32,8 @@ public sealed interface SourceMessage {
                         reader.readLong(),
                         reader.readLong(),
                         reader.readBytes());
-            case HEARTBEAT -> new Heartbeat(reader.readList(WireReader::readString), reader.readBoolean());
+            case HEARTBEAT ->
+                new Heartbeat(reader.readList(WireReader::readString), reader.readBoolean(), reader.readLong());
         };
     }
 
@@ -75,13 +76,15 @@ public sealed interface SourceMessage {
      * A sign of life for {@code addedStreams} and for all streams that the session has named before.
      *
      * @param waiting whether the source has unacknowledged segments
+     * @param wallNanos the source's wall clock
      */
-    record Heartbeat(List<String> addedStreams, boolean waiting) implements SourceMessage {
+    record Heartbeat(List<String> addedStreams, boolean waiting, long wallNanos) implements SourceMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.HEARTBEAT);
             writer.writeList(addedStreams, WireWriter::writeString);
             writer.writeBoolean(waiting);
+            writer.writeLong(wallNanos);
         }
     }
 }

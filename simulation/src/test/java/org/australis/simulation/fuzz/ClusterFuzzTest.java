@@ -121,7 +121,7 @@ class ClusterFuzzTest {
                     Service.SOURCE,
                     List.of(
                             new SourceMessage.Hello("scratch", "r1", true)::write,
-                            new SourceMessage.Heartbeat(List.of("s"), true)::write,
+                            new SourceMessage.Heartbeat(List.of("s"), true, 0)::write,
                             new SourceMessage.Segment(
                                     1,
                                     List.of("s"),

@@ -26,10 +26,15 @@ final class OptionList {
 
     /** Parses the clause if it comes next. */
     static OptionList parseOptions(TokenCursor cursor, List<String> knownNames) {
+        return cursor.peekToken(1).matches("(") && cursor.acceptTokens("WITH")
+                ? parseList(cursor, knownNames)
+                : new OptionList();
+    }
+
+    /** Parses the parenthesized list. */
+    static OptionList parseList(TokenCursor cursor, List<String> knownNames) {
         OptionList options = new OptionList();
-        if (!cursor.peekToken(1).matches("(") || !cursor.acceptTokens("WITH")) {
-            return options;
-        }
+
         cursor.expectToken("(");
         do {
             Token name = cursor.readValue("an option name");
@@ -127,10 +132,10 @@ final class OptionList {
     }
 
     /** Returns {@code Timestamps.END} if the option is absent or {@code unlimited}. */
-    long getRetention() {
-        return "unlimited".equalsIgnoreCase(findText("retention"))
+    long getLimit(String name) {
+        return "unlimited".equalsIgnoreCase(findText(name))
                 ? Timestamps.END
-                : getDuration("retention", Timestamps.END, Timestamps.END);
+                : getDuration(name, Timestamps.END, Timestamps.END);
     }
 
     StartOption getStart() {

@@ -1,5 +1,6 @@
 package org.australis.sql.statement;
 
+import java.util.Map;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -45,6 +46,9 @@ public sealed interface Statement {
 
     /** ALTER TABLE ... FORCE RECOVERY IN REGION: overrides the trust rule of an ingest partition. */
     record ForceRecovery(Position position, String table, String region) implements Statement {}
+
+    /** ALTER TABLE ... SET, with the changed options by lower-case name. */
+    record AlterTable(Position position, String table, Map<String, String> options) implements Statement {}
 
     /** CREATE VIEW. A catalog stores {@code select.text()}. */
     record CreateView(Position position, String name, SqlText select) implements Statement {}

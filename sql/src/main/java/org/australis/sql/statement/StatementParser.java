@@ -155,7 +155,7 @@ public final class StatementParser {
                         options.getInteger("parallelism", 1, MAX_PARALLELISM)),
                 options.getStart(),
                 options.getList("key"),
-                options.getRetention(),
+                options.getLimit("retention"),
                 key == null ? position : key.position());
     }
 
@@ -173,7 +173,13 @@ public final class StatementParser {
         }
         if (cursor.acceptTokens("TABLE")) {
             String table = parseObjectName("table");
-            List.of("FORCE", "RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
+            if (cursor.acceptTokens("SET")) {
+                return new Statement.AlterTable(position, table, TableParser.parseChangedOptions(cursor));
+            }
+            if (!cursor.acceptTokens("FORCE")) {
+                throw cursor.createSyntaxError("SET or FORCE");
+            }
+            List.of("RECOVERY", "IN", "REGION").forEach(cursor::expectToken);
             return new Statement.ForceRecovery(position, table, parseStreamName("region"));
         }
         if (cursor.acceptTokens("QUERY")) {

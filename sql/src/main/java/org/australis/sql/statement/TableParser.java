@@ -3,11 +3,13 @@ package org.australis.sql.statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
+import org.australis.core.schema.ClockSkew;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
@@ -25,7 +27,14 @@ final class TableParser {
     private static final List<String> LAYOUT_OPTIONS =
             List.of("delimiter", "columns", "null", "comment", OptionList.SET_OPTION);
     private static final List<String> STREAM_TABLE_OPTIONS = Stream.concat(
-                    Stream.of("time_column", "stream_column", "site_column", "retention", "marker", "marker_time"),
+                    Stream.of(
+                            "time_column",
+                            "stream_column",
+                            "site_column",
+                            "retention",
+                            ClockSkew.OPTION,
+                            "marker",
+                            "marker_time"),
                     LAYOUT_OPTIONS.stream())
             .toList();
     private static final List<DataType.Kind> NAME_KINDS =
@@ -49,7 +58,8 @@ final class TableParser {
                     "a reference table has no versions; remove the PRIMARY KEY, or use CREATE TABLE with a time column");
             return new TableDefinition(name, schema, true, -1, -1, -1, remainingOptions);
         }
-        if (options.getRetention() != Timestamps.END) {
+        options.getLimit(ClockSkew.OPTION);
+        if (options.getLimit("retention") != Timestamps.END) {
             keyClause.requireAbsent(
                     "a table with a PRIMARY KEY keeps every row, because a version of any age can be current;"
                             + " remove the retention option");
@@ -70,6 +80,13 @@ final class TableParser {
         }
         return new TableDefinition(
                 name, new Schema(fields), false, timeColumn, streamColumn, siteColumn, remainingOptions, primaryKey);
+    }
+
+    /** Parses the list of ALTER TABLE ... SET. */
+    static Map<String, String> parseChangedOptions(TokenCursor cursor) {
+        OptionList options = OptionList.parseList(cursor, List.of(ClockSkew.OPTION));
+        options.getLimit(ClockSkew.OPTION);
+        return Map.of(ClockSkew.OPTION, Objects.requireNonNull(options.findText(ClockSkew.OPTION)));
     }
 
     private static Schema parseColumns(TokenCursor cursor, PrimaryKeyClause keyClause) {

@@ -68,7 +68,8 @@ public final class SourceAcceptor implements SessionHandler {
                         session,
                         new SourceMessage.Heartbeat(
                                 authorizer.removeForbiddenStreams(id.table(), heartbeat.addedStreams()),
-                                heartbeat.waiting()));
+                                heartbeat.waiting(),
+                                heartbeat.wallNanos()));
             case SourceMessage.Hello hello -> {
                 if (hello.watching()) {
                     gateway.addWatcher(session);

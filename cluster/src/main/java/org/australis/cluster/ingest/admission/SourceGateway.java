@@ -31,6 +31,7 @@ public final class SourceGateway {
 
     private final Member member;
     private final Sequencer sequencer;
+    private final ClockGuard clockGuard;
     private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
     /** The largest index in any receipt, per source. It is shared by a source's two sessions. */
     private final Map<String, Long> receiptIndexes = new HashMap<>();
@@ -44,9 +45,10 @@ public final class SourceGateway {
         private LogPosition announced = LogPosition.NONE;
     }
 
-    public SourceGateway(Member member, Sequencer sequencer) {
+    public SourceGateway(Member member, Sequencer sequencer, ClockGuard clockGuard) {
         this.member = member;
         this.sequencer = sequencer;
+        this.clockGuard = clockGuard;
     }
 
     /** Tells the sources if this member has lost or regained contact with the primary. */
@@ -98,6 +100,7 @@ public final class SourceGateway {
         watchers.remove(session);
         if (watchers.keySet().stream().noneMatch(other -> other.getPeerName().equals(session.getPeerName()))) {
             receiptIndexes.remove(session.getPeerName());
+            clockGuard.removeSource(session.getPeerName());
         }
     }
 
@@ -106,6 +109,7 @@ public final class SourceGateway {
         if (watcher == null) {
             return;
         }
+        clockGuard.recordSourceClock(session.getPeerName(), heartbeat.wallNanos());
         if (heartbeat.waiting()) {
             member.recordDemand();
         }
@@ -156,6 +160,9 @@ public final class SourceGateway {
         SegmentRows segment;
         try {
             segment = SegmentValidator.validate(store.getColumns(), streams, message);
+            if (!clockGuard.admitSegment(session.getPeerName(), segment)) {
+                return deferral;
+            }
         } catch (AustralisException refusal) {
             return new MemberMessage.Receipt(message.id(), null, refusal);
         }

@@ -109,6 +109,10 @@ public final class Member {
         return isEstablished && hasPrimary() && replica.isTrusted() && replica.isEligible() && isHistoryComplete();
     }
 
+    public MemberClocks getClocks() {
+        return peers.getClocks();
+    }
+
     public DiskSpace getDiskSpace() {
         return replica.getDiskSpace();
     }

@@ -16,6 +16,7 @@ final class PeerGroup {
     private static final long HEARTBEAT_PERIOD_NANOS = 100 * Timestamps.MILLISECOND;
 
     private final Replica replica;
+    private final MemberClocks clocks;
     private final Map<String, Peer> peers = new TreeMap<>();
     private final BitSet activeStreams = new BitSet();
     private long nextHeartbeatNanos;
@@ -33,6 +34,11 @@ final class PeerGroup {
 
     PeerGroup(Replica replica) {
         this.replica = replica;
+        clocks = new MemberClocks(replica);
+    }
+
+    MemberClocks getClocks() {
+        return clocks;
     }
 
     /** Connects to the members of the current entry, and passes the entry on to them. */
@@ -115,6 +121,7 @@ final class PeerGroup {
         Peer peer = peers.get(name);
         if (peer != null) {
             peer.lastHeartbeat = heartbeat;
+            clocks.recordClock(name, heartbeat.wallNanos());
         }
         replica.store.getView().recordSourceActivity(heartbeat.activeStreams());
         if (replica.store.getLogged().getOutline().contains(heartbeat.committed())) {
@@ -143,6 +150,7 @@ final class PeerGroup {
                         replica.syncMonitor.getSyncNanos(now),
                         replica.syncMonitor.getLagNanos(now),
                         now - peer.lastHeardNanos,
+                        replica.endpoint.environment().clock().wallNanos(),
                         activeStreams));
             }
             activeStreams.clear();

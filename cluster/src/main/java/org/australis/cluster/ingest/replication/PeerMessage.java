@@ -57,6 +57,7 @@ sealed interface PeerMessage {
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
+                        reader.readLong(),
                         StreamSets.read(reader));
             case OFFER -> new Offer(reader.readLong(), EncodedEntry.decode(reader.readBytes()));
             case LEAD ->
@@ -107,6 +108,7 @@ sealed interface PeerMessage {
             long syncNanos,
             long lagNanos,
             long silenceNanos,
+            long wallNanos,
             BitSet activeStreams)
             implements PeerMessage {
         @Override
@@ -118,6 +120,7 @@ sealed interface PeerMessage {
             writer.writeVarLong(syncNanos);
             writer.writeVarLong(lagNanos);
             writer.writeVarLong(silenceNanos);
+            writer.writeLong(wallNanos);
             StreamSets.write(writer, activeStreams);
         }
     }

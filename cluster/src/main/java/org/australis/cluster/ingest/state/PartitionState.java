@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.log.StreamSets;
+import org.australis.core.schema.ClockSkew;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -21,7 +22,7 @@ public final class PartitionState {
     /**
      * An applied fence.
      *
-     * @param time at or after every finite frontier and every row at the fence
+     * @param time consumers of an earlier version do not advance their stable output beyond it
      * @param closedStreams the streams that were closed at the fence
      */
     public record Fence(long membershipVersion, long time, BitSet closedStreams) {}
@@ -154,12 +155,15 @@ public final class PartitionState {
         rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
     }
 
+    /** Returns the latest time, or the smallest frontier if a stream is far ahead of it and would date the fence. */
     private long computeFenceTime() {
         long time = latestTime;
+        long minFrontier = Timestamps.END;
         for (StreamProgress stream : streams) {
             time = Math.max(time, stream.getDefinition().start());
+            minFrontier = Math.min(minFrontier, stream.getCoverage().getFrontier());
         }
-        return time;
+        return time <= ClockSkew.DEFAULT.computeLimit(minFrontier) ? time : minFrontier;
     }
 
     private void addStream(StreamProgress stream) {

@@ -76,7 +76,7 @@ public final class MemberView implements PartitionView {
             if (fence.membershipVersion() <= membershipVersion) {
                 break;
             }
-            time = fence.time();
+            time = Math.min(time, fence.time());
         }
         return time;
     }

@@ -43,15 +43,15 @@ public final class PartitionCaller {
     }
 
     /** Commits the fence of a membership version in every partition of a table. */
-    public CompletableFuture<List<StreamMethods.FenceResult>> commitFences(
-            CatalogSnapshot snapshot, String table, long version) {
+    public CompletableFuture<TableFence> commitFences(CatalogSnapshot snapshot, String table, long version) {
         return Futures.collectAll(listPartitions(snapshot, table).stream()
-                .map(entry -> call(
-                        entry.id(),
-                        StreamMethods.FENCE,
-                        new StreamMethods.FenceRequest(entry.id(), version),
-                        COMMIT_TIMEOUT_NANOS))
-                .toList());
+                        .map(entry -> call(
+                                entry.id(),
+                                StreamMethods.FENCE,
+                                new StreamMethods.FenceRequest(entry.id(), version),
+                                COMMIT_TIMEOUT_NANOS))
+                        .toList())
+                .thenApply(TableFence::new);
     }
 
     /** Describes each partition that has a member which answers within the timeout. The future does not fail. */

@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.streams;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.StreamState;
@@ -46,16 +47,9 @@ public final class PauseFiller {
         caller = new PartitionCaller(endpoint, catalog);
     }
 
-    /** Returns the median boundary of the active streams that have one, or null if no stream is active. */
-    static @Nullable Long findActiveFrontier(PartitionState state) {
-        BitSet activeStreams = state.findStreams(StreamState.ACTIVE);
-        if (activeStreams.isEmpty()) {
-            return null;
-        }
-        return findMedian(activeStreams.stream()
-                .mapToLong(index -> Math.min(
-                        state.getLatestTime(),
-                        state.getStream(index).getCoverage().getLastBoundary())));
+    /** Returns the boundaries of the active streams, or null if no stream is active. */
+    static @Nullable SiteTimes findActiveTimes(PartitionState state, long clockTime) {
+        return state.findStreams(StreamState.ACTIVE).isEmpty() ? null : SiteTimes.computeActive(state, clockTime);
     }
 
     static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time) {
@@ -75,26 +69,36 @@ public final class PauseFiller {
     }
 
     private long findFillTime(PartitionState logged) {
-        Long localFrontier = findActiveFrontier(logged);
-        if (localFrontier != null && hasResponsiveSource()) {
-            return localFrontier;
+        long clockTime = member.getClocks().getMedianTime();
+        SiteTimes local = findActiveTimes(logged, clockTime);
+        if (local != null && !local.isAllImplausible() && hasResponsiveSource()) {
+            return local.resolveTime();
         }
         List<PartitionEntry> partitions = PartitionCaller.listPartitions(
                 catalog.getSnapshot(), member.getEntry().id().table());
         requestRemoteDescriptions(partitions);
-        List<Long> frontiers = remoteDescriptions.values().stream()
-                .map(StreamMethods.Description::activeFrontier)
+        boolean hasAllDescriptions = remoteDescriptions.size() == partitions.size() - 1;
+        List<SiteTimes> active = new ArrayList<>(remoteDescriptions.values().stream()
+                .map(StreamMethods.Description::active)
                 .filter(Objects::nonNull)
-                .toList();
-        if (localFrontier == null && frontiers.isEmpty() && remoteDescriptions.size() == partitions.size() - 1) {
-            // The table has no active stream, so queries may finish the input of the closed ones.
-            return remoteDescriptions.values().stream()
-                    .mapToLong(StreamMethods.Description::latestTime)
-                    .reduce(logged.getLatestTime(), Math::max);
+                .toList());
+        long plausibleTime = SiteTimes.findMedian(active.stream().mapToLong(SiteTimes::plausibleTime));
+        if (local != null) {
+            plausibleTime = Math.max(plausibleTime, local.plausibleTime());
+            active.add(local);
         }
-        return Math.max(
-                localFrontier == null ? Timestamps.BEGINNING : localFrontier,
-                findMedian(frontiers.stream().mapToLong(Long::longValue)));
+        if (!hasAllDescriptions) {
+            // The missing partitions may have the only correct clocks.
+            return plausibleTime;
+        }
+        if (active.isEmpty()) {
+            // The table has no active stream, so queries may finish the input of the closed ones.
+            return SiteTimes.resolveLatest(Stream.concat(
+                            Stream.of(SiteTimes.computeLatest(logged, clockTime)),
+                            remoteDescriptions.values().stream().map(StreamMethods.Description::latest))
+                    .toList());
+        }
+        return SiteTimes.mergePartitions(active, plausibleTime).resolveTime();
     }
 
     private boolean hasResponsiveSource() {
@@ -126,12 +130,5 @@ public final class PauseFiller {
                         });
             }
         }
-    }
-
-    /** Returns the upper median of the finite times, or BEGINNING. */
-    private static long findMedian(LongStream times) {
-        long[] sorted =
-                times.filter(time -> time != Timestamps.BEGINNING).sorted().toArray();
-        return sorted.length == 0 ? Timestamps.BEGINNING : sorted[sorted.length / 2];
     }
 }

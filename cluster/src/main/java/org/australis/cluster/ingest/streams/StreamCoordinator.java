@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.australis.cluster.ingest.NewStream;
 import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
@@ -28,8 +29,10 @@ public final class StreamCoordinator {
     private final Member member;
     private final PartitionStore store;
     private final IntPredicate isSourceConnected;
+    private final IntToLongFunction getRefusedTime;
 
-    public StreamCoordinator(Member member, IntPredicate isSourceConnected) {
+    public StreamCoordinator(Member member, IntPredicate isSourceConnected, IntToLongFunction getRefusedTime) {
+        this.getRefusedTime = getRefusedTime;
         this.isSourceConnected = isSourceConnected;
         this.member = member;
         this.store = member.getStore();
@@ -40,6 +43,7 @@ public final class StreamCoordinator {
         if (!member.isMember() || committed.getStreams().isEmpty()) {
             throw createUnavailableError("the node has no copy");
         }
+        long clockTime = member.getClocks().getMedianTime();
         List<ClusterStatus.StreamStatus> statuses = new ArrayList<>();
         for (int index = 0;
                 request.includeStreams() && index < committed.getStreams().size();
@@ -55,10 +59,14 @@ public final class StreamCoordinator {
                     stream.getCoverage().getFrontier(),
                     store.getView().getStreams().get(index).getLiveFrontier(),
                     stream.getAbandonedSpans().toList(),
-                    isSourceConnected.test(index)));
+                    isSourceConnected.test(index),
+                    clockTime,
+                    getRefusedTime.applyAsLong(index)));
         }
         return CompletableFuture.completedFuture(new StreamMethods.Description(
-                store.getLogged().getLatestTime(), PauseFiller.findActiveFrontier(store.getLogged()), statuses));
+                SiteTimes.computeLatest(store.getLogged(), clockTime),
+                PauseFiller.findActiveTimes(store.getLogged(), clockTime),
+                statuses));
     }
 
     public CompletableFuture<StreamMethods.FenceResult> commitFence(StreamMethods.FenceRequest request) {
@@ -67,13 +75,21 @@ public final class StreamCoordinator {
             primary.append(new LogEntry.Fence(request.membershipVersion()));
         }
         PartitionState.Fence fence = Objects.requireNonNull(findFence(request.membershipVersion()));
-        List<TableEntry.Stream> streams = store.getColumns().getStreams();
+        PartitionState logged = store.getLogged();
+        List<StreamMethods.FencedStream> streams = new ArrayList<>();
+        for (StreamProgress stream : logged.getStreams()) {
+            // A consumer may have passed the fence's time before the fence, but not the stream's frontier.
+            long frontier = Math.min(
+                    stream.getCoverage().getFrontier(),
+                    Math.max(logged.getLatestTime(), stream.getDefinition().start()));
+            streams.add(new StreamMethods.FencedStream(
+                    stream.getDefinition(),
+                    fence.closedStreams().get(streams.size()),
+                    Math.max(fence.time(), frontier),
+                    stream.getRowsEnd()));
+        }
         StreamMethods.FenceResult result = new StreamMethods.FenceResult(
-                fence.time(),
-                streams,
-                fence.closedStreams().stream()
-                        .mapToObj(index -> streams.get(index).name())
-                        .toList());
+                SiteTimes.computeLatest(logged, member.getClocks().getMedianTime()), streams);
         return primary.awaitCommit().thenApply(_ -> result);
     }
 
@@ -88,12 +104,18 @@ public final class StreamCoordinator {
         long minStart = findStreams(request.siblings()).stream()
                 .mapToLong(index -> logged.getStream(index).getCoverage().getFrontier())
                 .reduce(Timestamps.END, Math::min);
-        if (minStart == Timestamps.END || findFence(request.membershipVersion() + 1) != null) {
+        long clockTime = member.getClocks().getMedianTime();
+        SiteTimes latest = SiteTimes.computeLatest(logged, clockTime);
+        // Siblings that are closed or far ahead give no useful start. A fence finds the one that the other regions
+        // allow.
+        if (SiteTimes.isImplausible(minStart, clockTime)
+                || latest.isAllImplausible()
+                || findFence(request.membershipVersion() + 1) != null) {
             return CompletableFuture.completedFuture(new StreamMethods.CreateResult(List.of()));
         }
         List<TableEntry.Stream> created = request.streams().stream()
                 .map(stream -> StreamDefinitions.resolveStream(
-                        stream, minStart, logged.getLatestTime(), request.membershipVersion()))
+                        stream, minStart, latest.resolveTime(), request.membershipVersion()))
                 .toList();
         primary.append(new LogEntry.StreamCreation(created));
         return primary.awaitCommit().thenApply(_ -> new StreamMethods.CreateResult(created));

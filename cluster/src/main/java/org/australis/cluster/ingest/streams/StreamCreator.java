@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
@@ -113,9 +112,9 @@ public final class StreamCreator {
         return caller.describePartitions(
                         PartitionCaller.listPartitions(snapshot, tableName), false, PROBE_TIMEOUT_NANOS)
                 .thenCompose(descriptions -> {
-                    long latestTime = descriptions.stream()
-                            .mapToLong(StreamMethods.Description::latestTime)
-                            .reduce(Timestamps.BEGINNING, Math::max);
+                    long latestTime = SiteTimes.resolveLatest(descriptions.stream()
+                            .map(StreamMethods.Description::latest)
+                            .toList());
                     List<TableEntry.Stream> created =
                             resolveStreams(Timestamps.BEGINNING, latestTime, table.membershipVersion());
                     Transaction transaction = StreamDefinitions.createTableUpdate(
@@ -162,7 +161,10 @@ public final class StreamCreator {
             CatalogSnapshot snapshot, TableEntry table, TableReaders readers, List<PartitionEntry> newPartitions) {
         long version = table.membershipVersion() + 1;
         return caller.commitFences(snapshot, tableName, version)
-                .thenCompose(fences -> resolveFence(snapshot, table, readers, newPartitions, fences))
+                .thenCompose(fence -> endpoint.scheduler()
+                        .offload(() -> readers.findMinStart(streams, fence))
+                        .thenCompose(
+                                minStart -> resolveFence(snapshot, table, readers, newPartitions, fence, minStart)))
                 .whenComplete((_, error) -> {
                     if (error != null) {
                         Futures.addCallbacks(
@@ -183,22 +185,16 @@ public final class StreamCreator {
             TableEntry table,
             TableReaders readers,
             List<PartitionEntry> newPartitions,
-            List<StreamMethods.FenceResult> fences) {
+            TableFence fence,
+            long minStart) {
         long version = table.membershipVersion() + 1;
-        long time = fences.stream().mapToLong(StreamMethods.FenceResult::time).reduce(Timestamps.BEGINNING, Math::max);
+        long time = Math.max(minStart, fence.resolveLatestTime());
         // A log may have streams that were created beside a sibling and that the catalog does not list yet.
-        TableEntry fencedTable = new TableEntry(
-                table.definition(),
-                version,
-                StreamDefinitions.mergeStreams(
-                        table,
-                        fences.stream()
-                                .flatMap(fence -> fence.streams().stream())
-                                .toList()));
+        TableEntry fencedTable =
+                new TableEntry(table.definition(), version, StreamDefinitions.mergeStreams(table, fence.listStreams()));
         StreamDefinitions.checkNewStreams(endpoint.config(), fencedTable, streams);
         List<TableEntry.Stream> created = resolveStreams(time, time, version);
-        Set<String> closedNames =
-                fences.stream().flatMap(fence -> fence.closedStreams().stream()).collect(Collectors.toSet());
+        Set<String> closedNames = Set.copyOf(fence.listClosedNames());
         return endpoint.scheduler()
                 .offload(() -> readers.finishClosedScans(fencedTable.streams(), closedNames, table.membershipVersion()))
                 .thenCompose(changedQueries -> {

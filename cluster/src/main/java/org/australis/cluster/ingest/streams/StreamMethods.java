@@ -33,16 +33,23 @@ public final class StreamMethods {
     /**
      * One member's view of a partition.
      *
-     * @param activeFrontier how far paused streams of other partitions may be filled; null if no stream is active
+     * @param active what paused streams of other partitions follow; null if no stream is active
      */
-    public record Description(
-            long latestTime, @Nullable Long activeFrontier, List<ClusterStatus.StreamStatus> streams) {}
+    public record Description(SiteTimes latest, @Nullable SiteTimes active, List<ClusterStatus.StreamStatus> streams) {}
 
     /** Commits a fence. */
     public record FenceRequest(PartitionId id, long membershipVersion) {}
 
-    /** A committed fence, with the streams of the log and the names of those that were closed at the fence. */
-    public record FenceResult(long time, List<TableEntry.Stream> streams, List<String> closedStreams) {}
+    /** A committed fence, with the streams of the log. */
+    public record FenceResult(SiteTimes latest, List<FencedStream> streams) {}
+
+    /**
+     * A stream at a fence.
+     *
+     * @param limit unless the stream was closed, no consumer of it has stable output after this time until the fence is resolved
+     * @param rowsEnd a time after every row
+     */
+    public record FencedStream(TableEntry.Stream definition, boolean closed, long limit, long rowsEnd) {}
 
     /**
      * Creates streams without a fence.

@@ -4,11 +4,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.NewStream;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
 
@@ -38,6 +40,37 @@ record TableReaders(TableDefinition table, List<QueryEntry> queries) {
             }
         }
         return siblings.stream().map(TableEntry.Stream::name).toList();
+    }
+
+    /** Returns the earliest start of new streams that changes no stable output of a scan that matches one of them. */
+    long findMinStart(List<NewStream> newStreams, TableFence fence) {
+        long minStart = Timestamps.BEGINNING;
+        for (QueryEntry query : queries) {
+            for (int index = 0; index < query.scans().size(); index++) {
+                QueryPlan.Scan scan = query.plan().scans().get(index);
+                if (scan.table().equals(table.name())) {
+                    long lastVersion = query.scans().get(index).lastMembershipVersion();
+                    minStart = Math.max(minStart, findMinStart(scan, lastVersion, newStreams, fence));
+                }
+            }
+        }
+        return minStart;
+    }
+
+    /** A scan whose streams are all closed ignores new ones, by reading its partition only up to their start. */
+    private long findMinStart(QueryPlan.Scan scan, long lastVersion, List<NewStream> newStreams, TableFence fence) {
+        StreamMatcher matcher = StreamMatcher.compile(table, scan.streamPredicate());
+        Set<String> regions = newStreams.stream()
+                .filter(stream -> matcher.matches(stream.name(), stream.site()))
+                .map(NewStream::region)
+                .collect(Collectors.toSet());
+        if (regions.isEmpty()) {
+            return Timestamps.BEGINNING;
+        }
+        Predicate<TableEntry.Stream> matches =
+                stream -> stream.membershipVersion() <= lastVersion && matcher.matches(stream.name(), stream.site());
+        return fence.findOutputLimit(matches)
+                .orElseGet(() -> fence.findRowsEnd(matches.and(stream -> regions.contains(stream.region()))));
     }
 
     /**
