@@ -5,7 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.australis.simulation.invariant.ViolationError;
 import org.australis.simulation.random.FaultKind;
+import org.australis.simulation.random.RandomSimulation;
 import org.australis.simulation.random.Soak;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,7 +38,10 @@ final class SoakCommand implements Callable<Integer> {
             paramLabel = "KIND",
             split = ",",
             description = "The fault kinds to draw: ${COMPLETION-CANDIDATES}. Default: all.")
-    List<FaultKind> faultKinds = List.of(FaultKind.values());
+    List<FaultKind> faultKinds = FaultKind.ALL;
+
+    @Option(names = "--default-capacities", description = "Draw no small steps, credit, blocks, spools or quotas.")
+    boolean usesDefaultCapacities;
 
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
@@ -54,19 +60,29 @@ final class SoakCommand implements Callable<Integer> {
         }
         configureLogging();
         PrintWriter output = spec.commandLine().getOut();
-        Soak.Result result = Soak.runSeeds(firstSeed, seedCount, faultKinds, threadCount, timeLimit, failure -> {
-            output.println("FAILED " + failure.getMessage());
-            if (tracing) {
-                failure.printStackTrace(spec.commandLine().getErr());
-            }
-        });
+        Soak.Result result = Soak.runSeeds(
+                firstSeed,
+                seedCount,
+                seed -> new RandomSimulation(seed, faultKinds, !usesDefaultCapacities),
+                threadCount,
+                timeLimit,
+                failure -> {
+                    output.println(
+                            "FAILED (" + ViolationError.findSeverity(failure).getLabel() + ") " + failure.getMessage());
+                    if (tracing) {
+                        failure.printStackTrace(spec.commandLine().getErr());
+                    }
+                });
         output.printf(
                 Locale.ROOT,
-                "%d of %d seeds failed; trace hash %x%n",
-                result.failureCount(),
+                "%d of %d seeds failed (%s); trace hash %x%n",
+                result.getFailureCount(),
                 result.seedCount(),
+                result.failureCounts().entrySet().stream()
+                        .map(entry -> entry.getKey().getLabel() + ": " + entry.getValue())
+                        .collect(Collectors.joining(", ")),
                 result.traceHash());
-        return result.failureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+        return result.getFailureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
     /** Injected faults cause many expected errors, so nothing is logged without {@code --trace}. */

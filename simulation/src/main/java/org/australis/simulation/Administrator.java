@@ -20,6 +20,7 @@ public final class Administrator {
     private final Simulation simulation;
     private final SimulatedWorld world;
     private int pendingCount;
+    private String lastError = "none";
 
     Administrator(Simulation simulation, SimulatedWorld world) {
         this.simulation = simulation;
@@ -61,6 +62,10 @@ public final class Administrator {
 
     boolean isIdle() {
         return pendingCount == 0;
+    }
+
+    String getLastError() {
+        return lastError;
     }
 
     private boolean isRunning(QuerySpec query) {
@@ -119,6 +124,7 @@ public final class Administrator {
                     callback.run();
                 },
                 error -> {
+                    lastError = String.valueOf(error.getMessage());
                     LOGGER.debug("{} failed: {}", sql, error.getMessage());
                     pendingCount--;
                     runAfter(RETRY_NANOS, () -> executeSql(sql, isApplied, callback));

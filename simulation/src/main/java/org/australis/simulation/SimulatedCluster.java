@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.australis.client.admin.AdminClient;
 import org.australis.cluster.ClusterNode;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
@@ -20,6 +21,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.Endpoints;
 import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.ClusterStatus;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 
@@ -30,6 +32,7 @@ public final class SimulatedCluster {
 
     private final SimulatedWorld world;
     private final Map<String, ClusterNode> nodes = new LinkedHashMap<>();
+    private final CatalogChecker catalogChecker;
     private final AdminClient admin;
     private ClusterConfig config;
     private Predicate<Throwable> expectedFailures = _ -> false;
@@ -38,6 +41,7 @@ public final class SimulatedCluster {
     public SimulatedCluster(SimulatedWorld world, ClusterConfig config) {
         this.world = world;
         this.config = config;
+        catalogChecker = new CatalogChecker(world);
         config.nodes().forEach(node -> startNode(node.name()));
         admin = new AdminClient(createClient("admin", config.listRegions().getFirst()));
         long deadline = world.getTime() + CALL_TIMEOUT_NANOS;
@@ -65,6 +69,7 @@ public final class SimulatedCluster {
             ClusterNode clusterNode = new ClusterNode(Endpoints.create(
                     name, region, config, environment, TOKEN, true, failure -> reportFailure(name, failure)));
             nodes.put(name, clusterNode);
+            catalogChecker.observeCatalog(name, (ReplicatedCatalog) clusterNode.getCatalog());
             clusterNode.start();
         });
     }
@@ -72,6 +77,10 @@ public final class SimulatedCluster {
     /** Selects the exceptions of the nodes' handlers that do not fail the run. */
     public void setExpectedFailures(Predicate<Throwable> filter) {
         expectedFailures = filter;
+    }
+
+    public CatalogChecker getCatalogChecker() {
+        return catalogChecker;
     }
 
     public AdminClient getAdmin() {
@@ -121,6 +130,21 @@ public final class SimulatedCluster {
         return stages.get(Math.floorMod(stage, stages.size()))
                 .replicasByPartition()
                 .getFirst();
+    }
+
+    /** Returns the directory in which a replica of the last stage keeps the record of {@code query}. */
+    public static String getRecordDirectory(QueryEntry query) {
+        return "fragments/" + query.id() + "-" + (query.stages().size() - 1) + "-0/output-0/stable/";
+    }
+
+    /** Returns the time up to which a node's record of {@code query} is durable, or {@code Timestamps.BEGINNING}. */
+    public long getCheckpointTime(String nodeName, QueryEntry query) {
+        return Objects.requireNonNull(nodes.get(nodeName)).listFragmentStatuses().stream()
+                .filter(status -> status.queryId() == query.id()
+                        && status.stage() == query.stages().size() - 1)
+                .mapToLong(ClusterStatus.FragmentStatus::checkpointTime)
+                .findFirst()
+                .orElse(Timestamps.BEGINNING);
     }
 
     /** A handler may let the error of a full disk or a corrupted file reset its session. */

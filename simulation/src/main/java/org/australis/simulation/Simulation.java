@@ -24,6 +24,10 @@ import org.australis.simulation.history.SourceHistory;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.invariant.Correction;
 import org.australis.simulation.invariant.Invariant;
+import org.australis.simulation.invariant.Progress;
+import org.australis.simulation.invariant.Violation;
+import org.australis.simulation.invariant.Violation.Severity;
+import org.australis.simulation.invariant.ViolationError;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
@@ -42,6 +46,7 @@ import org.australis.testkit.SimulatedWorld;
 public final class Simulation {
     private static final long WARM_UP_NANOS = 3 * Timestamps.SECOND;
     private static final long COMPLETION_TIMEOUT_NANOS = 60 * Timestamps.SECOND;
+    private static final long MAX_FINAL_LAG_NANOS = 5 * Timestamps.SECOND;
     private static final long SMALL_CHUNK_BYTES = 8 << 10;
     private static final int MAX_REPORTED_VIOLATIONS = 8;
     private static final Pattern SMALLEST_BOUND = Pattern.compile("smallest max_delay .* is '(\\w+)'");
@@ -60,6 +65,7 @@ public final class Simulation {
     private final Deque<SiteCreator> pendingSites = new ArrayDeque<>();
     private final List<SiteCreator> addedSites = new ArrayList<>();
     private final Map<QuerySpec, Long> dropTimes = new HashMap<>();
+    private final List<Violation> lateCompletions = new ArrayList<>();
     private final Administrator administrator;
     private final long maxRaisedDelayNanos;
     private boolean closing;
@@ -201,12 +207,19 @@ public final class Simulation {
         world.runFor(durationNanos);
     }
 
-    /** Ends all splits, delays, pauses and disk limits, and restarts the processes that are down. */
+    /** Ends all splits, delays, pauses, disk faults and faults of sources, and restarts the processes that are down. */
     public void healAll() {
         world.getNetwork().heal();
+        for (SourceHistory source : sources) {
+            source.setSilent(false);
+            source.setClockOffset(0);
+        }
         for (SimulatedProcess process : world.listProcesses()) {
             world.getNetwork().setExtraDelay(process.getName(), 0);
             process.getDisk().setCapacity(SimulatedDisk.DEFAULT_CAPACITY_BYTES);
+            process.getDisk().releaseSyncs();
+            process.getDisk().cancelSyncFailure();
+            process.setWorkerSlowdown(1);
             process.resume();
             if (!process.isRunning()) {
                 process.restart();
@@ -214,13 +227,19 @@ public final class Simulation {
         }
     }
 
-    /** Finishes the run and throws an {@code AssertionError} that names the seed if an invariant is violated. */
+    /** Finishes the run and throws a {@link ViolationError} that names the seed if an invariant is violated. */
     public History verify() {
         History history = finish();
-        List<String> violations = Invariant.checkAll(history);
+        List<Violation> violations = new ArrayList<>(Invariant.checkAll(history));
+        violations.addAll(lateCompletions);
         if (!violations.isEmpty()) {
-            throw new AssertionError("seed " + world.getSeed() + " has " + violations.size() + " violations\n"
-                    + violations.stream().limit(MAX_REPORTED_VIOLATIONS).collect(Collectors.joining("\n")));
+            throw new ViolationError(
+                    violations.getFirst().severity(),
+                    "seed " + world.getSeed() + " has " + violations.size() + " violations\n"
+                            + violations.stream()
+                                    .limit(MAX_REPORTED_VIOLATIONS)
+                                    .map(Violation::toString)
+                                    .collect(Collectors.joining("\n")));
         }
         return history;
     }
@@ -228,10 +247,18 @@ public final class Simulation {
     private History finish() {
         healAll();
         addRemainingSites();
-        world.runUntil(
-                () -> administrator.isIdle() && sources.stream().allMatch(SourceHistory::isStarted),
-                COMPLETION_TIMEOUT_NANOS);
+        if (!world.tryRunUntil(
+                () -> administrator.isIdle()
+                        && sources.stream().allMatch(source -> source.isStarted() && source.isPunctual()),
+                COMPLETION_TIMEOUT_NANOS)) {
+            throw new ViolationError(
+                    Severity.PERMANENT_STALL,
+                    world.describe("a statement has not succeeded since healing; the last error is: "
+                            + administrator.getLastError()));
+        }
         world.runFor(Correction.BOUND_NANOS + Timestamps.SECOND);
+        // Closing the streams could end a standstill that would otherwise be permanent.
+        runWhileAdvancing(subscribers, getEventTime() - MAX_FINAL_LAG_NANOS);
         closing = true;
         long expiredBefore = Timestamps.subtract(getEventTime() + InputData.TICK_NANOS, retentionNanos);
         runUntilComplete(subscribers);
@@ -245,13 +272,15 @@ public final class Simulation {
                 queries.stream().map(query -> subscribe(endpoint, query)).toList();
         runUntilComplete(Stream.concat(Stream.of(audit), replays.stream()).toList());
         if (audit.getQueryStart() > expiredBefore) {
-            throw new AssertionError(world.describe("the ingest logs begin at " + Row.formatTime(audit.getQueryStart())
-                    + ", but the retention covers the rows from " + Row.formatTime(expiredBefore)));
+            throw new ViolationError(
+                    Severity.SAFETY,
+                    world.describe("the ingest logs begin at " + Row.formatTime(audit.getQueryStart())
+                            + ", but the retention covers the rows from " + Row.formatTime(expiredBefore)));
         }
         return new History(topology, samples, sources, subscribers, replays, audit, reference);
     }
 
-    /** The invariants report a timeout. */
+    /** The invariants report what has not completed. */
     private void runUntilComplete(List<SubscriberHistory> histories) {
         long deadline = world.getTime() + COMPLETION_TIMEOUT_NANOS;
         do {
@@ -259,6 +288,28 @@ public final class Simulation {
         } while (world.getTime() < deadline
                 && (histories.stream().anyMatch(history -> !history.hasEnded())
                         || sources.stream().anyMatch(source -> source.getOutstandingCount() > 0)));
+        if (world.getTime() >= deadline) {
+            lateCompletions.add(new Violation(
+                    Severity.LATENESS,
+                    "Completion",
+                    "the output of " + histories + " or an acknowledgement was incomplete at "
+                            + Row.formatTime(getEventTime())));
+            runWhileAdvancing(histories, Timestamps.END);
+        }
+    }
+
+    /** Runs until each stable frontier has reached {@code time}, or one has stood still for {@link Progress#TIMEOUT_NANOS}. */
+    private void runWhileAdvancing(List<SubscriberHistory> histories, long time) {
+        for (SubscriberHistory history : histories) {
+            while (!history.hasEnded() && history.getStableFrontier() < time) {
+                long frontier = history.getStableFrontier();
+                if (!world.tryRunUntil(
+                        () -> history.hasEnded() || history.getStableFrontier() > frontier,
+                        Progress.TIMEOUT_NANOS + Timestamps.SECOND)) {
+                    return;
+                }
+            }
+        }
     }
 
     private void createSources(int initialSiteCount) {
@@ -287,7 +338,7 @@ public final class Simulation {
             int tick = InputData.getTick(getEventTime());
             boolean awaitsIdleSource = !addedSites.stream().allMatch(SiteCreator::isFinished)
                     || sources.stream().anyMatch(SourceHistory::isAwaitedWhileSuspended);
-            samples.put(tick, sampler.takeSample(tick, cluster.getCatalog(), awaitsIdleSource));
+            samples.put(tick, sampler.takeSample(tick, cluster.getCatalog(), sources, awaitsIdleSource));
             sources.forEach(source -> source.sendTick(tick - 1, closing));
             if (!closing) {
                 scheduleTick();

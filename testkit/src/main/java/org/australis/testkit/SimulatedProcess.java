@@ -22,6 +22,7 @@ public final class SimulatedProcess {
     private Consumer<Environment> main = environment -> {};
     private @Nullable Run run;
     private boolean poweredOn = true;
+    private int workerSlowdown = 1;
     private long wallClockOffset;
     private byte @Nullable [] bootMemoryValue;
 
@@ -90,6 +91,7 @@ public final class SimulatedProcess {
         crash();
         poweredOn = true;
         SimulatedScheduler scheduler = new SimulatedScheduler(name, events, random.split());
+        scheduler.setWorkerSlowdown(workerSlowdown);
         SimulatedTransport transport = new SimulatedTransport(this, scheduler, network, events);
         Clock clock = new ProcessClock(random.nextLong(1_000_000 * Timestamps.SECOND));
         Environment environment = new Environment(
@@ -128,6 +130,18 @@ public final class SimulatedProcess {
     /** Starts no background task and reads no background frame for {@code durationNanos}, like a saturated event loop. */
     public void delayBackground(long durationNanos) {
         requireRun().scheduler().delayBackground(durationNanos);
+    }
+
+    /** Multiplies the time that offloaded background work takes, also after a restart, like a machine without idle cores. */
+    public void setWorkerSlowdown(int factor) {
+        workerSlowdown = factor;
+        if (run != null) {
+            run.scheduler().setWorkerSlowdown(factor);
+        }
+    }
+
+    public boolean isBackgroundDelayed() {
+        return workerSlowdown > 1 || (run != null && run.scheduler().getBackgroundDelayNanos() > 0);
     }
 
     /** Freezes the process, as SIGSTOP does. The kernel still accepts connections and frames. */

@@ -25,6 +25,7 @@ final class SimulatedScheduler implements Scheduler {
     private final List<EventQueue.Event> deferredEvents = new ArrayList<>();
     private long nextBackgroundSequence;
     private long backgroundStartTime;
+    private int workerSlowdown = 1;
     private boolean paused;
     private boolean stopped;
 
@@ -54,8 +55,17 @@ final class SimulatedScheduler implements Scheduler {
 
     @Override
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
+        return offload(work, MAX_OFFLOAD_NANOS);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
+        return offload(work, MAX_OFFLOAD_NANOS * workerSlowdown);
+    }
+
+    private <T> CompletableFuture<T> offload(Supplier<T> work, long maxNanos) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        schedule(random.nextLong(MAX_OFFLOAD_NANOS), () -> {
+        schedule(random.nextLong(maxNanos), () -> {
             try {
                 result.complete(work.get());
             } catch (RuntimeException exception) {
@@ -90,6 +100,10 @@ final class SimulatedScheduler implements Scheduler {
         } else {
             event.run();
         }
+    }
+
+    void setWorkerSlowdown(int factor) {
+        workerSlowdown = factor;
     }
 
     void delayBackground(long durationNanos) {

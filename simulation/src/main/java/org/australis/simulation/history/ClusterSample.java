@@ -9,12 +9,13 @@ import org.australis.cluster.catalog.CatalogSnapshot;
 /**
  * The state of the machines, the links and the placement at the start of one tick.
  *
- * @param activeProcesses the processes that run and are not paused
+ * @param activeProcesses the processes that run and are neither paused nor silent
  * @param liveProcesses the active processes that have had time to recover from their last fault
  * @param blockedLinks the (sender, receiver) pairs that a split blocks or that are unusually slow
  * @param componentIds equal for two processes if any traffic can pass between them, directly or through running nodes
  * @param newAssignments the (query or partition name, node) pairs whose node may still be copying state
- * @param faultFree whether all processes are active, no disk is limited and no link is blocked
+ * @param hungDisks the nodes whose fsyncs hang
+ * @param hasOtherFault whether a process is inactive, busy or has a wrong clock, a disk is limited or a link is blocked
  */
 public record ClusterSample(
         Set<String> activeProcesses,
@@ -23,7 +24,12 @@ public record ClusterSample(
         Map<String, Integer> componentIds,
         Set<List<String>> newAssignments,
         CatalogSnapshot catalog,
-        boolean faultFree) {
+        Set<String> hungDisks,
+        boolean hasOtherFault) {
+    public boolean faultFree() {
+        return hungDisks.isEmpty() && !hasOtherFault;
+    }
+
     /** Returns whether both processes are live and the link between them works in both directions. */
     public boolean isLinked(String first, String second) {
         return liveProcesses.contains(first)

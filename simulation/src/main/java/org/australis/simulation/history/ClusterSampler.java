@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
@@ -30,6 +31,7 @@ public final class ClusterSampler {
     private final Map<String, SimulatedDisk> disks = new HashMap<>();
     private final Map<String, Integer> lastInactiveTicks = new HashMap<>();
     private final Map<String, Integer> lastSlowTicks = new HashMap<>();
+    private final Set<SimulatedDisk> corruptedDisks = new HashSet<>();
     private final Set<String> erasedProcesses = new HashSet<>();
     private final Set<List<String>> newAssignments = new HashSet<>();
     private Set<List<String>> assignments = Set.of();
@@ -43,21 +45,36 @@ public final class ClusterSampler {
     }
 
     /** {@code awaitsIdleSource} says that an active stream may have a source that is not sending, which is a fault. */
-    public ClusterSample takeSample(int tick, CatalogSnapshot catalog, boolean awaitsIdleSource) {
+    public ClusterSample takeSample(
+            int tick, CatalogSnapshot catalog, List<SourceHistory> sources, boolean awaitsIdleSource) {
         List<SimulatedProcess> processes = world.listProcesses();
         Set<List<String>> blockedLinks = listBlockedLinks(tick, processes);
         Set<String> activeProcesses = new HashSet<>();
+        Set<String> hungDisks = new TreeSet<>();
         for (SimulatedProcess process : processes) {
             if (observeProcess(process)) {
                 activeProcesses.add(process.getName());
             }
             if (!activeProcesses.contains(process.getName())
-                    || process.getDisk().isLimited()) {
+                    || process.getDisk().isLimited()
+                    || process.isBackgroundDelayed()) {
                 lastInactiveTicks.put(process.getName(), tick);
             }
+            if (process.getDisk().isHung()) {
+                hungDisks.add(process.getName());
+            }
         }
-        boolean faultFree = !awaitsIdleSource && blockedLinks.isEmpty() && !lastInactiveTicks.containsValue(tick);
-        if (observeAssignments(catalog) || !faultFree) {
+        for (SourceHistory source : sources) {
+            if (!source.isPunctual()) {
+                lastInactiveTicks.put(source.getProcessName(), tick);
+            }
+            if (source.isSilent()) {
+                activeProcesses.remove(source.getProcessName());
+            }
+        }
+        boolean hasOtherFault = awaitsIdleSource || !blockedLinks.isEmpty() || lastInactiveTicks.containsValue(tick);
+        hungDisks.forEach(name -> lastInactiveTicks.put(name, tick));
+        if (observeAssignments(catalog) || hasOtherFault || !hungDisks.isEmpty()) {
             lastDisturbanceTick = tick;
         } else if (tick - lastDisturbanceTick >= RECOVERY_TICKS) {
             erasedProcesses.clear();
@@ -73,7 +90,8 @@ public final class ClusterSampler {
                 findComponents(processes),
                 Set.copyOf(newAssignments),
                 catalog,
-                faultFree);
+                hungDisks,
+                hasOtherFault);
         // Equal samples share one instance, which makes comparing them cheap for the invariants.
         if (lastSample == null || !sample.equals(lastSample)) {
             lastSample = sample;
@@ -84,7 +102,8 @@ public final class ClusterSampler {
     /** Returns whether the process is active and has not restarted since the last sample. */
     private boolean observeProcess(SimulatedProcess process) {
         if (!Objects.requireNonNullElse(disks.put(process.getName(), process.getDisk()), process.getDisk())
-                .equals(process.getDisk())) {
+                        .equals(process.getDisk())
+                || (process.getDisk().isCorrupted() && corruptedDisks.add(process.getDisk()))) {
             erasedProcesses.add(process.getName());
         }
         if (!process.isRunning()) {

@@ -2,9 +2,12 @@ package org.australis.simulation.history;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.australis.client.source.SourceSender;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -23,11 +26,21 @@ public final class SourceHistory {
     private final Map<String, SourceSender> senders = new LinkedHashMap<>();
 
     private final BitSet suspendedTicks = new BitSet();
-    private final BitSet acknowledgedEventTicks = new BitSet();
     private final List<String> refusals = new ArrayList<>();
     private final List<Segment> segments = new ArrayList<>();
     private final BitSet outstandingIndexes = new BitSet();
+    private final Map<Integer, Integer> sendTicksByTick = new HashMap<>();
+    private final Map<Integer, Integer> acknowledgementTicksByTick = new HashMap<>();
+    private final List<CompletableFuture<Void>> futureSegments = new ArrayList<>();
     private Endpoint endpoint;
+    /** The segments from this index on are held back, because the source is silent or its clock is behind. */
+    private int releasedCount;
+
+    private int currentTick;
+    private int nextTick;
+    private int clockOffsetTicks;
+    private boolean silent;
+    private boolean futureSegmentAcknowledged;
     private boolean suspended;
     private boolean draining;
     private boolean awaited = true;
@@ -54,6 +67,54 @@ public final class SourceHistory {
         suspended = isSuspended;
     }
 
+    /** A silent source stays connected and holds its input back. It sends all of that when the silence ends. */
+    public void setSilent(boolean isSilent) {
+        silent = isSilent;
+    }
+
+    public boolean isSilent() {
+        return silent;
+    }
+
+    /**
+     * Makes the source send each tick early or, if {@code offsetTicks} is negative, late. When its clock steps back, it
+     * sends nothing until the clock has reached its boundary again.
+     */
+    public void setClockOffset(int offsetTicks) {
+        clockOffsetTicks = offsetTicks;
+    }
+
+    /** Returns whether the source sends each tick when a perfect clock says so. */
+    public boolean isPunctual() {
+        return !silent && clockOffsetTicks == 0 && nextTick <= currentTick + 1 && releasedCount == segments.size();
+    }
+
+    /** Sends the events of {@code tick}, which is beyond {@code max_clock_skew}, with the span from its boundary or alone. */
+    public void sendFutureSegment(int tick, boolean extendsBoundary) {
+        CompletableFuture<Void> result = Objects.requireNonNull(senders.get(InputData.EVENTS))
+                .send(
+                        InputData.listStreams(InputData.EVENTS, site),
+                        extendsBoundary ? boundary : InputData.getTickStart(tick),
+                        InputData.getTickStart(tick + 1),
+                        input.generateRows(InputData.EVENTS, site, tick));
+        futureSegments.add(result);
+        Futures.addCallbacks(result, _ -> futureSegmentAcknowledged = true, _ -> {});
+    }
+
+    /** Stops resending the segments of {@link #sendFutureSegment}. */
+    public void cancelFutureSegments() {
+        futureSegments.forEach(result -> result.cancel(false));
+        futureSegments.clear();
+    }
+
+    public boolean isFutureSegmentAcknowledged() {
+        return futureSegmentAcknowledged;
+    }
+
+    public String getProcessName() {
+        return endpoint.name();
+    }
+
     /** Notes whether queries may wait for the streams. They do not while the streams are known to be paused or closed. */
     public void setAwaited(boolean isAwaited) {
         awaited = isAwaited;
@@ -63,9 +124,9 @@ public final class SourceHistory {
         return suspended && awaited;
     }
 
-    /** Returns whether the source has had its first acknowledgement, and is neither down nor suspended. */
+    /** Returns whether the source has had its first acknowledgement, is punctual, and is neither down nor suspended. */
     public boolean isActive() {
-        return isAcknowledged(firstTick) && !senders.isEmpty() && !suspended && !draining;
+        return isAcknowledged(firstTick) && !senders.isEmpty() && !suspended && !draining && isPunctual();
     }
 
     /** Returns whether the source had begun to send by a tick, and was not suspended in it. */
@@ -97,6 +158,7 @@ public final class SourceHistory {
                 .mapToLong(Segment::to)
                 .reduce(boundary, Math::max);
         outstandingIndexes.clear();
+        sendTicksByTick.keySet().retainAll(acknowledgementTicksByTick.keySet());
         senders.values().forEach(SourceSender::close);
         senders.clear();
     }
@@ -115,7 +177,7 @@ public final class SourceHistory {
     public void restart(Endpoint newEndpoint, int fromTick) {
         endpoint = newEndpoint;
         start(start);
-        for (int index = 0; index < segments.size(); index++) {
+        for (int index = 0; index < releasedCount; index++) {
             if (outstandingIndexes.get(index) || segments.get(index).tick() >= fromTick) {
                 sendSegment(index);
             }
@@ -131,9 +193,32 @@ public final class SourceHistory {
         return firstTick;
     }
 
-    /** Sends a tick. The last one also closes the streams. */
+    /** Sends what is due at the end of a tick. The last one also closes the streams. */
     public void sendTick(int tick, boolean last) {
+        currentTick = tick;
+        for (nextTick = Math.max(nextTick, tick); nextTick <= tick + Math.max(0, clockOffsetTicks); nextTick++) {
+            createSegments(nextTick, last);
+        }
+        while (!silent
+                && releasedCount < segments.size()
+                && segments.get(releasedCount).tick() <= tick + clockOffsetTicks) {
+            sendTicksByTick.put(segments.get(releasedCount).tick(), tick + 1);
+            sendSegment(releasedCount++);
+        }
+    }
 
+    /** Returns the tick at whose start the input of {@code tick} was first sent. */
+    public int getSendTick(int tick) {
+        return sendTicksByTick.getOrDefault(tick, tick + 1);
+    }
+
+    /** Returns whether the events of {@code tick} were sent, and still unacknowledged in {@code laterTick}. */
+    public boolean isAwaitingAcknowledgement(int tick, int laterTick) {
+        return sendTicksByTick.containsKey(tick)
+                && acknowledgementTicksByTick.getOrDefault(tick, Integer.MAX_VALUE) > laterTick;
+    }
+
+    private void createSegments(int tick, boolean last) {
         suspendedTicks.set(tick, tick + 2, suspended);
         if (InputData.getTickStart(tick) < start || (suspended && !(last && awaited))) {
             return;
@@ -146,7 +231,6 @@ public final class SourceHistory {
             Batch rows = draining ? Batch.EMPTY : input.generateRows(table, site, tick);
             reference.addInput(table, site, tick, rows);
             segments.add(new Segment(table, tick, from, to, rows));
-            sendSegment(segments.size() - 1);
         }
     }
 
@@ -161,7 +245,7 @@ public final class SourceHistory {
                     _ -> {
                         outstandingIndexes.clear(index);
                         if (segment.table().equals(InputData.EVENTS)) {
-                            acknowledgedEventTicks.set(segment.tick());
+                            acknowledgementTicksByTick.putIfAbsent(segment.tick(), currentTick + 1);
                         }
                     },
                     error -> {
@@ -174,7 +258,7 @@ public final class SourceHistory {
     }
 
     public boolean isAcknowledged(int tick) {
-        return acknowledgedEventTicks.get(tick);
+        return acknowledgementTicksByTick.containsKey(tick);
     }
 
     /** Returns the number of segments that have not been acknowledged. */

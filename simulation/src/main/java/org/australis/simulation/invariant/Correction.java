@@ -3,7 +3,6 @@ package org.australis.simulation.invariant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.SpanSet;
@@ -13,6 +12,7 @@ import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Row;
 
@@ -24,11 +24,12 @@ public final class Correction implements Invariant {
     public static final long BOUND_NANOS = 15 * Timestamps.SECOND;
 
     @Override
-    public void check(History history, Consumer<String> violations) {
+    public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
             findOrderViolation(subscriber)
-                    .or(() -> findLateCorrection(history, subscriber))
-                    .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
+                    .ifPresent(violation -> reporter.report(Severity.SAFETY, subscriber + ": " + violation));
+            findLateCorrection(history, subscriber)
+                    .ifPresent(violation -> reporter.report(Severity.LATENESS, subscriber + ": " + violation));
         }
     }
 
@@ -73,7 +74,8 @@ public final class Correction implements Invariant {
                 case QueryEvent.Status _ -> {}
             }
         }
-        return tentativeSpans.isEmpty() || subscriber.getDropTime() != Timestamps.END
+        // StableOutput reports a record that has not ended.
+        return tentativeSpans.isEmpty() || subscriber.getDropTime() != Timestamps.END || !subscriber.hasEnded()
                 ? Optional.empty()
                 : Optional.of("a tentative span was never undone");
     }

@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
@@ -27,11 +27,11 @@ import org.australis.simulation.workload.Row;
  */
 final class Freshness implements Invariant {
     @Override
-    public void check(History history, Consumer<String> violations) {
+    public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
             findEarlyTentativeOutput(history, subscriber)
                     .or(() -> findLateRow(history, subscriber))
-                    .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
+                    .ifPresent(violation -> reporter.report(Severity.LATENESS, subscriber + ": " + violation));
         }
     }
 

@@ -1,24 +1,39 @@
 package org.australis.simulation.invariant;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import org.australis.simulation.history.History;
+import org.australis.simulation.invariant.Violation.Severity;
 
 /** One promise. */
 public interface Invariant {
-    List<Invariant> ALL = List.of(new StableOutput(), new NoLoss(), new Correction(), new Stall(), new Freshness());
+    List<Invariant> ALL = List.of(
+            new StableOutput(),
+            new NoLoss(),
+            new Progress(),
+            new ClockSkew(),
+            new Correction(),
+            new Stall(),
+            new Freshness());
 
-    /** Reports each violation in {@code history}, but at most one per client. */
-    void check(History history, Consumer<String> violations);
+    /** Receives the violations of one invariant. */
+    interface Reporter {
+        void report(Severity severity, String description);
+    }
 
-    /** Returns the violations of all invariants, each prefixed with the invariant's name. */
-    static List<String> checkAll(History history) {
-        List<String> violations = new ArrayList<>();
+    /** Reports the violations in {@code history}, at most one per client and severity. */
+    void check(History history, Reporter reporter);
+
+    /** Returns the violations of all invariants, worst first. */
+    static List<Violation> checkAll(History history) {
+        List<Violation> violations = new ArrayList<>();
         for (Invariant invariant : ALL) {
+            String name = invariant.getClass().getSimpleName();
             invariant.check(
-                    history, violation -> violations.add(invariant.getClass().getSimpleName() + ": " + violation));
+                    history, (severity, description) -> violations.add(new Violation(severity, name, description)));
         }
+        violations.sort(Comparator.comparing(Violation::severity));
         return violations;
     }
 }

@@ -1,10 +1,10 @@
 package org.australis.simulation.invariant;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SourceHistory;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 
@@ -14,15 +14,18 @@ import org.australis.simulation.workload.Row;
  */
 final class NoLoss implements Invariant {
     @Override
-    public void check(History history, Consumer<String> violations) {
+    public void check(History history, Reporter reporter) {
         List<SourceHistory> sources = history.sources();
         for (int site = 0; site < sources.size(); site++) {
             SourceHistory source = sources.get(site);
             if (!source.getRefusals().isEmpty()) {
-                violations.accept(
+                reporter.report(
+                        Severity.PERMANENT_STALL,
                         "site " + site + " was refused " + source.getRefusals().getFirst());
             } else if (source.getOutstandingCount() > 0) {
-                violations.accept("site " + site + " has " + source.getOutstandingCount() + " unacknowledged segments");
+                reporter.report(
+                        Severity.PERMANENT_STALL,
+                        "site " + site + " has " + source.getOutstandingCount() + " unacknowledged segments");
             }
         }
         List<Row> acknowledgedRows = history.reference()
@@ -30,11 +33,9 @@ final class NoLoss implements Invariant {
                         QueryTemplate.ALL_EVENTS,
                         history.audit().getQueryStart(),
                         (site, tick) -> sources.get(site).isAcknowledged(tick));
-        StableOutput.findViolation(history.audit(), acknowledgedRows)
-                .ifPresent(violation -> violations.accept("the ingest logs: " + violation));
+        StableOutput.checkRecord("the ingest logs", history.audit(), acknowledgedRows, reporter);
         for (SubscriberHistory replay : history.replays()) {
-            StableOutput.findViolation(replay, history.computeExpectedRows(replay))
-                    .ifPresent(violation -> violations.accept("the record of " + replay + ": " + violation));
+            StableOutput.checkRecord("the record of " + replay, replay, history.computeExpectedRows(replay), reporter);
         }
     }
 }

@@ -72,8 +72,9 @@ final class Reachability {
 
     /** Returns whether no sequence of hops can carry {@code tick} to the subscriber before {@code resultTick} is due. */
     boolean isCutOff(int site, int tick, int resultTick) {
-        int arrivalTick =
-                earliestArrivalsByTick.getOrDefault(tick + 1, Map.of()).getOrDefault(Topology.getSourceName(site), 0);
+        int arrivalTick = earliestArrivalsByTick
+                .getOrDefault(history.sources().get(site).getSendTick(tick), Map.of())
+                .getOrDefault(Topology.getSourceName(site), 0);
         return arrivalTick > resultTick + 2 + delayTicks;
     }
 

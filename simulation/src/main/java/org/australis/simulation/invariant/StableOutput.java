@@ -2,24 +2,32 @@ package org.australis.simulation.invariant;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.australis.client.subscriber.QueryEvent;
-import org.australis.core.time.Timestamps;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.Row;
 
 /** Stable spans are contiguous and complete, and their rows equal the reference bit for bit and in order. */
 final class StableOutput implements Invariant {
     @Override
-    public void check(History history, Consumer<String> violations) {
+    public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
-            findViolation(subscriber, history.computeExpectedRows(subscriber))
-                    .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
+            checkRecord(subscriber.toString(), subscriber, history.computeExpectedRows(subscriber), reporter);
         }
     }
 
-    static Optional<String> findViolation(SubscriberHistory subscriber, List<Row> expectedRows) {
+    static void checkRecord(String subject, SubscriberHistory subscriber, List<Row> expectedRows, Reporter reporter) {
+        findWrongSpan(subscriber, expectedRows)
+                .ifPresent(violation -> reporter.report(Severity.SAFETY, subject + ": " + violation));
+        if (!subscriber.hasEnded()) {
+            reporter.report(
+                    Severity.PERMANENT_STALL,
+                    subject + ": the stable output ends at " + Row.formatTime(subscriber.getStableFrontier()));
+        }
+    }
+
+    private static Optional<String> findWrongSpan(SubscriberHistory subscriber, List<Row> expectedRows) {
         long frontier = subscriber.getQueryStart();
         int nextRow = 0;
         for (SubscriberHistory.Receipt receipt : subscriber.getReceipts()) {
@@ -39,9 +47,7 @@ final class StableOutput implements Invariant {
                 }
             }
         }
-        return frontier == Timestamps.END || (subscriber.getDropTime() != Timestamps.END && subscriber.hasEnded())
-                ? Optional.empty()
-                : Optional.of("the stable output ends at " + Row.formatTime(frontier));
+        return Optional.empty();
     }
 
     private static String describeDifference(List<Row> actual, List<Row> expected) {

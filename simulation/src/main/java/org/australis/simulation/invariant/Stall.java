@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.ClusterSampler;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
@@ -43,11 +43,12 @@ final class Stall implements Invariant {
     }
 
     @Override
-    public void check(History history, Consumer<String> violations) {
+    public void check(History history, Reporter reporter) {
         for (SubscriberHistory subscriber : history.subscribers()) {
             findUnreportedStall(history, subscriber)
-                    .or(() -> findUntrueRow(history, subscriber))
-                    .ifPresent(violation -> violations.accept(subscriber + ": " + violation));
+                    .ifPresent(violation -> reporter.report(Severity.LATENESS, subscriber + ": " + violation));
+            findUntrueRow(history, subscriber)
+                    .ifPresent(violation -> reporter.report(Severity.SAFETY, subscriber + ": " + violation));
         }
     }
 

@@ -4,10 +4,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.Administrator;
@@ -41,8 +44,20 @@ final class FaultInjector {
     private final Topology topology;
     private final ClusterConfig config;
     private final RandomGenerator random;
+    private final Consumer<String> scriptListener;
 
     FaultInjector(Simulation simulation, Topology topology, RandomQueries queries, RandomGenerator random) {
+        this(simulation, topology, queries, random, _ -> {});
+    }
+
+    /** {@code scriptListener} gets a line for each later step of a fault. */
+    FaultInjector(
+            Simulation simulation,
+            Topology topology,
+            RandomQueries queries,
+            RandomGenerator random,
+            Consumer<String> scriptListener) {
+        this.scriptListener = scriptListener;
         this.simulation = simulation;
         this.queries = queries;
         world = simulation.getWorld();
@@ -69,13 +84,43 @@ final class FaultInjector {
                                 .toList(),
                         SimulatedProcess::powerOff);
             case EMPTY_DISK -> stopNodes(List.of(node), SimulatedProcess::eraseDisk);
-            case ROLLED_BACK_DISK -> {
-                SimulatedDisk backup = node.getDisk().copy();
-                yield new Fault(node.getName(), () -> {
-                    node.restoreDisk(backup);
-                    node.restart();
-                });
+            case ROLLED_BACK_DISK, ROLLBACK_WITH_REBOOT ->
+                new Fault(node.getName(), prepareRollback(node, kind == FaultKind.ROLLBACK_WITH_REBOOT));
+            case HUNG_FSYNC -> {
+                node.getDisk().hangSyncs();
+                yield new Fault(node.getName(), node.getDisk()::releaseSyncs);
             }
+            case FAILED_FSYNC -> createDiskFaults().failSync(node);
+            case DAMAGE_AFTER_POWER_LOSS -> {
+                DiskFaults faults = createDiskFaults();
+                yield new Fault(
+                        node.getName() + " " + faults.damageAfterPowerLoss(node, faults.drawPathPrefix()),
+                        () -> restartIfDown(node));
+            }
+            case SILENT_DAMAGE -> {
+                DiskFaults faults = createDiskFaults();
+                yield new Fault(
+                        node.getName() + " " + faults.damageFiles(node.getDisk(), faults.drawPathPrefix()), () -> {});
+            }
+            case DAMAGE_IN_TWO_REPLICAS -> createDiskFaults().damageTwoRecords(simulation.getCluster());
+            case VOTER_CHURN, VOTER_ROLLBACK, VOTER_DAMAGE -> startVoterFault(kind);
+            case BUSY_LOOP -> {
+                int delayMillis = random.nextInt(200, 8000);
+                if (node.isRunning()) {
+                    node.delayBackground(delayMillis * Timestamps.MILLISECOND);
+                }
+                yield new Fault(node.getName() + " for " + delayMillis + " ms", () -> {});
+            }
+            case SLOW_WORKERS -> slowWorkers();
+            case CRASHES_DURING_SILENCE ->
+                combineFaults(List.of(
+                        silenceSources(IntStream.of(site)),
+                        startCrashes(),
+                        random.nextBoolean() ? slowWorkers() : NO_TARGET));
+            case SILENT_SOURCE -> silenceSources(IntStream.of(site));
+            case ALL_SOURCES_SILENT -> silenceSources(IntStream.range(0, topology.getSiteCount()));
+            case CLOCK_AHEAD, CLOCK_BEHIND -> skewClock(site, kind == FaultKind.CLOCK_AHEAD ? 1 : -1);
+            case FUTURE_SEGMENT -> sendFutureSegment(site);
             case CORRUPT_DISK -> corruptDisk(node);
             case FULL_DISK -> {
                 SimulatedDisk disk = node.getDisk();
@@ -129,6 +174,113 @@ final class FaultInjector {
                 yield new Fault(node.getName(), () -> node.stepWallClock(-stepNanos));
             }
         };
+    }
+
+    static void restartIfDown(SimulatedProcess node) {
+        if (!node.isRunning()) {
+            node.restart();
+        }
+    }
+
+    private DiskFaults createDiskFaults() {
+        return new DiskFaults(world, random.nextLong());
+    }
+
+    /** Returns the action that restarts the node with its current disk content. */
+    private static Runnable prepareRollback(SimulatedProcess node, boolean reboots) {
+        SimulatedDisk backup = node.getDisk().copy();
+        return () -> {
+            if (reboots) {
+                node.powerOff();
+            }
+            node.restoreDisk(backup);
+            node.restart();
+        };
+    }
+
+    private Fault startVoterFault(FaultKind kind) {
+        VoterFaults faults = new VoterFaults(simulation, random.nextLong(), scriptListener);
+        SimulatedProcess voter = faults.drawVoter();
+        DiskFaults diskFaults = createDiskFaults();
+        return switch (kind) {
+            case VOTER_ROLLBACK -> faults.startFault(voter.getName(), prepareRollback(voter, true));
+            case VOTER_DAMAGE ->
+                faults.startFault(voter.getName(), () -> {
+                    scriptListener.accept("damage to " + diskFaults.damageAfterPowerLoss(voter, "catalog/"));
+                    voter.restart();
+                });
+            default -> faults.startFault("", () -> {});
+        };
+    }
+
+    private static Fault combineFaults(List<Fault> faults) {
+        return new Fault(
+                faults.stream().map(Fault::description).collect(Collectors.joining(", ")),
+                () -> faults.forEach(fault -> fault.repair().run()));
+    }
+
+    private Fault slowWorkers() {
+        int factor = random.nextInt(2, 31);
+        List<SimulatedProcess> nodes = config.nodes().stream()
+                .map(node -> world.getProcess(node.name()))
+                .toList();
+        nodes.forEach(node -> node.setWorkerSlowdown(factor));
+        return new Fault(
+                "workers slower by a factor of " + factor, () -> nodes.forEach(node -> node.setWorkerSlowdown(1)));
+    }
+
+    private Fault startCrashes() {
+        RandomGenerator nodeRandom = new SplittableRandom(random.nextLong());
+        int periodMillis = random.nextInt(500, 3000);
+        FlappingFault crashes = new FlappingFault(
+                world,
+                () -> {
+                    String name = RandomQueries.pickElement(nodeRandom, config.nodes())
+                            .name();
+                    scriptListener.accept("CRASH of " + name);
+                    return stopNodes(List.of(world.getProcess(name)), SimulatedProcess::crash);
+                },
+                100 * Timestamps.MILLISECOND,
+                periodMillis * Timestamps.MILLISECOND);
+        crashes.startCycle();
+        return new Fault("a crash every " + periodMillis + " ms", crashes::stopCycles);
+    }
+
+    private Fault silenceSources(IntStream sites) {
+        List<SourceHistory> sources = sites.mapToObj(simulation::getSource)
+                .filter(SourceHistory::isActive)
+                .toList();
+        sources.forEach(source -> source.setSilent(true));
+        return new Fault(
+                sources.stream().map(SourceHistory::getProcessName).toList().toString(),
+                () -> sources.forEach(source -> source.setSilent(false)));
+    }
+
+    /** At most one source is ahead, because the product cannot tell a majority of wrong clocks from its own being wrong. */
+    private Fault skewClock(int site, int sign) {
+        int offsetTicks = sign * random.nextInt(1, RandomQueries.pickElement(random, List.of(10, 50, 300)));
+        SourceHistory source = simulation.getSource(site);
+        if (!source.isActive()
+                || !IntStream.range(0, topology.getSiteCount())
+                        .mapToObj(simulation::getSource)
+                        .allMatch(SourceHistory::isPunctual)) {
+            return NO_TARGET;
+        }
+        source.setClockOffset(offsetTicks);
+        return new Fault(source.getProcessName() + " by " + offsetTicks + " ticks", () -> source.setClockOffset(0));
+    }
+
+    /** The segment is at least a day ahead, so that no {@code WALL_CLOCK_STEP} makes it admissible. */
+    private Fault sendFutureSegment(int site) {
+        int dayCount = RandomQueries.pickElement(random, List.of(1, 30, 5 * 365));
+        boolean extendsBoundary = random.nextBoolean();
+        SourceHistory source = simulation.getSource(site);
+        if (!source.isActive()) {
+            return NO_TARGET;
+        }
+        source.sendFutureSegment(
+                InputData.getTick(simulation.getEventTime() + TimeUnit.DAYS.toNanos(dayCount)), extendsBoundary);
+        return new Fault(source.getProcessName() + " by " + dayCount + " days", source::cancelFutureSegments);
     }
 
     private Fault corruptDisk(SimulatedProcess node) {
@@ -206,6 +358,6 @@ final class FaultInjector {
         nodes.forEach(stop);
         return new Fault(
                 nodes.stream().map(SimulatedProcess::getName).toList().toString(),
-                () -> nodes.stream().filter(node -> !node.isRunning()).forEach(SimulatedProcess::restart));
+                () -> nodes.forEach(FaultInjector::restartIfDown));
     }
 }

@@ -1,5 +1,8 @@
 package org.australis.simulation.random;
 
+import java.util.EnumSet;
+import java.util.List;
+
 /** The faults of a random simulation. */
 public enum FaultKind {
     CRASH,
@@ -37,10 +40,62 @@ public enum FaultKind {
     SITE_CLOSE,
     QUERY_CREATION,
     /** A query is created at the start of the fault and dropped at its end. */
-    QUERY_DROP;
+    QUERY_DROP,
+    /** The node's event loop runs no background task and reads no backlog. */
+    BUSY_LOOP,
+    /** Background work takes 2 to 30 times as long on every node. */
+    SLOW_WORKERS,
+    HUNG_FSYNC,
+    /** One fsync fails, which ends the process. It restarts at once, and loses power at the end of the fault. */
+    FAILED_FSYNC,
+    /** The node loses power, and bits flip in the synced data of some files. */
+    DAMAGE_AFTER_POWER_LOSS,
+    /** Bits flip in the synced data of a running node. */
+    SILENT_DAMAGE,
+    /** Different blocks are damaged in the two running replicas of a query's record. */
+    DAMAGE_IN_TWO_REPLICAS,
+    /** Like {@link #ROLLED_BACK_DISK}, and the machine reboots. */
+    ROLLBACK_WITH_REBOOT,
+    /** A changing minority of the catalog's voters is unavailable, while nodes change and read the catalog. */
+    VOTER_CHURN,
+    /** During a {@link #VOTER_CHURN}, a voter reboots with its disk as it was at the start. */
+    VOTER_ROLLBACK,
+    /** During a {@link #VOTER_CHURN}, a voter loses power, and bits flip in its catalog files. */
+    VOTER_DAMAGE,
+    /** A source stays connected and holds its input back. */
+    SILENT_SOURCE,
+    ALL_SOURCES_SILENT,
+    /** A source is silent, and random nodes crash and restart every few seconds, in half of the cases with slow workers. */
+    CRASHES_DURING_SILENCE,
+    /** A source's clock is ahead, within {@code max_clock_skew}. */
+    CLOCK_AHEAD,
+    CLOCK_BEHIND,
+    /** A source also sends a segment that is dated a day to five years ahead. */
+    FUTURE_SEGMENT;
+
+    public static final List<FaultKind> ALL = List.of(values());
+
+    /** The faults of processes, links and whole disks, and the statements. */
+    public static final List<FaultKind> BASIC = List.copyOf(EnumSet.range(CRASH, QUERY_DROP));
 
     /** Returns whether the fault destroys synced data. */
     boolean losesData() {
-        return this == EMPTY_DISK || this == ROLLED_BACK_DISK || this == CORRUPT_DISK;
+        return switch (this) {
+            case EMPTY_DISK, ROLLED_BACK_DISK, CORRUPT_DISK, ROLLBACK_WITH_REBOOT, VOTER_ROLLBACK, VOTER_DAMAGE -> true;
+            default -> leavesLatentDamage();
+        };
+    }
+
+    /** Returns whether the damage may stay undetected for the rest of the run, so that no other copy may be destroyed. */
+    boolean leavesLatentDamage() {
+        return this == DAMAGE_AFTER_POWER_LOSS || this == SILENT_DAMAGE || this == DAMAGE_IN_TWO_REPLICAS;
+    }
+
+    /** Returns whether the fault takes effect only after elections, checkpoints or a bound of the invariants. */
+    boolean isSlowActing() {
+        return switch (this) {
+            case HUNG_FSYNC, DAMAGE_IN_TWO_REPLICAS, VOTER_CHURN, VOTER_ROLLBACK, VOTER_DAMAGE -> true;
+            default -> false;
+        };
     }
 }

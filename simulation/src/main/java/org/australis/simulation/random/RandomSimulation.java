@@ -5,13 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.simulation.Simulation;
@@ -20,36 +20,32 @@ import org.australis.simulation.invariant.Correction;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedWorld;
-import org.jspecify.annotations.Nullable;
 
 /** A simulation whose topology, network, queries and faults are all drawn from one seed. */
 public final class RandomSimulation {
     private static final long MILLISECOND = Timestamps.MILLISECOND;
     private static final long SHORT_RETENTION_NANOS = 5 * Timestamps.SECOND;
+    private static final long SLOW_FAULT_NANOS = Correction.BOUND_NANOS + 5 * Timestamps.SECOND;
     /** On the longest links, the planner refuses a 1 s bound for a query with several stages. */
     private static final long MAX_RAISED_DELAY_NANOS = 1500 * MILLISECOND;
 
     private final SimulatedWorld world;
     private final SplittableRandom random;
     private final List<FaultKind> faultKinds;
-    private final @Nullable Long fixedRetentionNanos;
+    private final boolean drawsCapacities;
     private final List<String> script = new ArrayList<>();
+    private boolean hasLatentDamage;
 
-    /** Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults. */
-    public RandomSimulation(long seed, List<FaultKind> faultKinds) {
-        this(seed, faultKinds, null);
-    }
-
-    /** With a finite {@code retentionNanos}, the ingest logs are trimmed while the faults run. Null draws it. */
-    public RandomSimulation(long seed, List<FaultKind> faultKinds, @Nullable Long retentionNanos) {
-        fixedRetentionNanos = retentionNanos;
+    /**
+     * Creates a simulation that draws from {@code faultKinds}. With none, it runs without faults.
+     *
+     * @param drawsCapacities whether two thirds of the seeds run with small {@link Capacities}
+     */
+    public RandomSimulation(long seed, List<FaultKind> faultKinds, boolean drawsCapacities) {
         world = new SimulatedWorld(seed);
         random = world.createRandom();
         this.faultKinds = faultKinds;
-    }
-
-    public RandomSimulation(long seed) {
-        this(seed, List.of(FaultKind.values()));
+        this.drawsCapacities = drawsCapacities;
     }
 
     public SimulatedWorld getWorld() {
@@ -61,9 +57,14 @@ public final class RandomSimulation {
         try {
             Topology topology = new Topology(random.nextInt(2, 6), random.nextInt(2, 4), random.nextInt(1, 3));
             script.add(topology.toString());
+            // A source of its own, so that a seed has the same queries and faults with the default capacities.
+            SplittableRandom capacityRandom = new SplittableRandom(~world.getSeed());
+            if (drawsCapacities && capacityRandom.nextInt(3) > 0) {
+                world.setCapacities(RandomCapacities.drawCapacities(capacityRandom));
+                script.add(world.getCapacities().toString());
+            }
             Map<List<String>, Long> roundTrips = drawRoundTrips(topology);
-            long retentionNanos = Objects.requireNonNullElse(
-                    fixedRetentionNanos, random.nextInt(4) == 0 ? SHORT_RETENTION_NANOS : Timestamps.END);
+            long retentionNanos = random.nextInt(4) == 0 ? SHORT_RETENTION_NANOS : Timestamps.END;
             if (retentionNanos != Timestamps.END) {
                 script.add("table retention " + Durations.formatDuration(retentionNanos));
             }
@@ -83,13 +84,12 @@ public final class RandomSimulation {
                     MAX_RAISED_DELAY_NANOS);
             if (lateSiteCount > 0) {
                 world.schedule(random.nextInt(15_000) * MILLISECOND, () -> {
-                    script.add(String.format(
-                            Locale.ROOT, "%.3f: the last %d sites are added", world.getTime() / 1e9, lateSiteCount));
+                    recordStep("the last " + lateSiteCount + " sites are added");
                     simulation.addRemainingSites();
                 });
             }
             script.add(describePlacement(simulation.getCluster().getCatalog()));
-            FaultInjector injector = new FaultInjector(simulation, topology, randomQueries, random);
+            FaultInjector injector = new FaultInjector(simulation, topology, randomQueries, random, this::recordStep);
             for (int episode = random.nextInt(1, 4); episode > 0 && !faultKinds.isEmpty(); episode--) {
                 runEpisode(injector);
             }
@@ -102,9 +102,13 @@ public final class RandomSimulation {
         }
     }
 
+    private void recordStep(String description) {
+        script.add(String.format(Locale.ROOT, "%.3f: %s", world.getTime() / 1e9, description));
+    }
+
     private String formatCommand() {
-        String command = "australis soak " + world.getSeed() + " 1";
-        return faultKinds.equals(List.of(FaultKind.values()))
+        String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities");
+        return faultKinds.equals(FaultKind.ALL)
                 ? command
                 : command + " --faults "
                         + faultKinds.stream().map(FaultKind::name).collect(Collectors.joining(","));
@@ -138,13 +142,15 @@ public final class RandomSimulation {
         boolean erasesDisk = false;
         for (int faultCount = RandomQueries.pickElement(random, List.of(1, 1, 2, 3)); faultCount > 0; faultCount--) {
             FaultKind kind = RandomQueries.pickElement(random, faultKinds);
-            if (kind.losesData() && erasesDisk) {
+            if (kind.losesData() && (erasesDisk || hasLatentDamage)) {
                 continue;
             }
             erasesDisk |= kind.losesData();
+            hasLatentDamage |= kind.leavesLatentDamage();
             long startDelay = random.nextInt(5000) * MILLISECOND;
             long faultNanos =
-                    random.nextInt(200, RandomQueries.pickElement(random, List.of(3000, 12_000, 40_000))) * MILLISECOND;
+                    random.nextInt(200, RandomQueries.pickElement(random, List.of(3000, 12_000, 40_000))) * MILLISECOND
+                            + (kind.isSlowActing() && random.nextInt(4) > 0 ? SLOW_FAULT_NANOS : 0);
             durationNanos = Math.max(durationNanos, startDelay + faultNanos);
             world.schedule(startDelay, () -> {
                 FaultInjector.Fault fault = injector.startFault(kind);

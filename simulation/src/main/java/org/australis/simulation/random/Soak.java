@@ -1,18 +1,31 @@
 package org.australis.simulation.random;
 
 import java.time.Duration;
-import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.australis.simulation.invariant.Violation.Severity;
+import org.australis.simulation.invariant.ViolationError;
 
 /** Runs a range of random simulations on several threads. */
 public final class Soak {
-    /** {@code traceHash} covers every frame sent, and is equal for equal seeds and fault kinds. */
-    public record Result(long seedCount, long failureCount, long traceHash) {}
+    /**
+     * The outcome of a soak.
+     *
+     * @param failureCounts the number of failed seeds by their worst violation, for every severity
+     * @param traceHash covers every frame sent, and is equal for equal seeds and options
+     */
+    public record Result(long seedCount, Map<Severity, Long> failureCounts, long traceHash) {
+        public long getFailureCount() {
+            return failureCounts.values().stream().mapToLong(Long::longValue).sum();
+        }
+    }
 
     private Soak() {}
 
@@ -20,12 +33,13 @@ public final class Soak {
     public static Result runSeeds(
             long firstSeed,
             long seedCount,
-            List<FaultKind> faultKinds,
+            LongFunction<RandomSimulation> simulationFactory,
             int threadCount,
             Duration timeLimit,
             Consumer<AssertionError> failureListener) {
         AtomicLong nextOffset = new AtomicLong();
-        AtomicLong failureCount = new AtomicLong();
+        Map<Severity, Long> failureCounts = new ConcurrentSkipListMap<>();
+        Stream.of(Severity.values()).forEach(severity -> failureCounts.put(severity, 0L));
         AtomicLong traceHash = new AtomicLong();
         long startNanos = System.nanoTime();
         Runnable worker = () -> {
@@ -34,11 +48,11 @@ public final class Soak {
                 if (offset >= seedCount) {
                     return;
                 }
-                RandomSimulation simulation = new RandomSimulation(firstSeed + offset, faultKinds);
+                RandomSimulation simulation = simulationFactory.apply(firstSeed + offset);
                 try {
                     simulation.run();
                 } catch (AssertionError failure) {
-                    failureCount.incrementAndGet();
+                    failureCounts.merge(ViolationError.findSeverity(failure), 1L, Long::sum);
                     failureListener.accept(failure);
                 }
                 traceHash.addAndGet(simulation.getWorld().getNetwork().getTraceHash());
@@ -50,6 +64,6 @@ public final class Soak {
                     .toList()
                     .forEach(CompletableFuture::join);
         }
-        return new Result(Math.min(seedCount, nextOffset.get()), failureCount.get(), traceHash.get());
+        return new Result(Math.min(seedCount, nextOffset.get()), failureCounts, traceHash.get());
     }
 }

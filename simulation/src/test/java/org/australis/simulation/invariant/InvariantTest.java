@@ -114,6 +114,7 @@ class InvariantTest {
 
     private void assertViolation(String invariantName, String expectedText) {
         assertThat(Invariant.checkAll(history))
-                .anyMatch(violation -> violation.startsWith(invariantName) && violation.contains(expectedText));
+                .anyMatch(violation -> violation.invariant().equals(invariantName)
+                        && violation.description().contains(expectedText));
     }
 }

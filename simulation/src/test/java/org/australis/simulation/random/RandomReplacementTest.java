@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.QuerySubscription;
@@ -75,7 +74,7 @@ class RandomReplacementTest {
             String statement = formatStatement(template, version, random);
             FaultKind kind = RandomQueries.pickElement(
                     random,
-                    Stream.of(FaultKind.values())
+                    FaultKind.BASIC.stream()
                             .filter(candidate -> !EXCLUDED_FAULTS.contains(candidate))
                             .toList());
             long faultNanos = random.nextLong(SECOND, 7 * SECOND);

@@ -16,7 +16,11 @@ class RandomSimulationTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void invariantsHoldUnderRandomFaults(long seed) {
-        assertThat(new RandomSimulation(seed).run().audit().getStableFrontier()).isEqualTo(Timestamps.END);
+        assertThat(new RandomSimulation(seed, FaultKind.BASIC, false)
+                        .run()
+                        .audit()
+                        .getStableFrontier())
+                .isEqualTo(Timestamps.END);
     }
 
     @Test
@@ -25,7 +29,7 @@ class RandomSimulationTest {
     }
 
     private static long computeTraceHash(long seed) {
-        RandomSimulation simulation = new RandomSimulation(seed);
+        RandomSimulation simulation = new RandomSimulation(seed, FaultKind.BASIC, false);
         simulation.run();
         return simulation.getWorld().getNetwork().getTraceHash();
     }
