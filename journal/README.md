@@ -10,6 +10,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [backlog-priority](backlog-priority.md) | Backlog runs on spare capacity |
 | [baseline](baseline.md) | The baseline |
 | [calcite-front-end](calcite-front-end.md) | How much of Calcite to use |
+| [catalog-large-values](catalog-large-values.md) | Large catalog values as small entries |
 | [catalog-on-microraft](catalog-on-microraft.md) | The catalog on MicroRaft |
 | [catalog-voter-recovery](catalog-voter-recovery.md) | Recovery of a catalog voter without a timeout |
 | [chunked-output](chunked-output.md) | A step that emits too much is repeated with an earlier boundary |

@@ -51,3 +51,19 @@ which the rebooted voter opens at once.
 
 The leader now uses MicroRaft's linearizable query, which costs one round trip to a majority. A lease would make safety depend on a
 clock. Pausing the leader did not reproduce the fault: its overdue timers run first and demote it. The test delays its acknowledgements.
+
+## Copies
+
+A copy compared only version numbers, so a node that had seen a lost version applied later deltas on top of it. In `CatalogForkTest`, at
+b29907f, reads and writes on such a node succeeded, and version 6 had two values.
+
+| Option | Outcome |
+|---|---|
+| One hash, of the latest version | A delta skips versions, and voters keep no transactions, so the receiver cannot link it to its own. |
+| A digest of the content | Misses a lost value that has been overwritten since, although nodes have acted on it. |
+| The chained hashes of the last 4,096 versions (chosen) | 32 KiB per node and 8 bytes per version sent. An older copy gets the whole state, so histories never mix. |
+
+Entries of format 3 add no hash. Voters have snapshots at different indexes, so a chain that started at each one's snapshot would differ.
+
+The first version cleared a divergence on any update without a conflict. The answer to a read has only the leader's last hash, which
+an older copy cannot compare, and the test caught that. Only a comparison that succeeds now clears it.

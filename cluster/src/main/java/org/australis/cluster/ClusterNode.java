@@ -24,6 +24,7 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.storage.FileFormats;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles the services of one node on its endpoint. Use it on the event loop. */
 public final class ClusterNode {
@@ -72,7 +73,7 @@ public final class ClusterNode {
                 streams,
                 fragments::listStatuses,
                 heapUsedBytes,
-                () -> voter == null ? "" : voter.describeWait());
+                () -> describeCatalogProblem(voter));
         status.start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
@@ -96,7 +97,9 @@ public final class ClusterNode {
         if (endpoint.authenticator().isOwnNodeRemoved()) {
             return "the node has been removed from the cluster";
         }
-        return catalog.getSnapshot().getVersion() > 0 ? "" : "the node has no copy of the catalog yet";
+        return catalog.getSnapshot().getVersion() > 0
+                ? catalog.getDivergence()
+                : "the node has no copy of the catalog yet";
     }
 
     /** Completes when this node first runs or reads a scan. */
@@ -111,6 +114,10 @@ public final class ClusterNode {
     /** Returns the status of the replicas on this node. */
     public List<ClusterStatus.FragmentStatus> listFragmentStatuses() {
         return fragments.listStatuses();
+    }
+
+    private String describeCatalogProblem(@Nullable CatalogVoter voter) {
+        return voter == null || !catalog.getDivergence().isEmpty() ? catalog.getDivergence() : voter.describeWait();
     }
 
     private ReplicaReport createReplicaReport(boolean isVoting) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to tables, views and queries that will be submitted as one transaction. Reads see the earlier changes. */
 final class CatalogDraft implements SqlCatalog {
-    /** A Raft snapshot of the catalog must fit in one message, with room for what ingest adds. */
+    /** Every node holds the catalog in memory, and a voter writes it as one record. */
     private static final long MAX_CATALOG_BYTES = 24 << 20;
 
     private final CatalogState baseState;

@@ -103,7 +103,8 @@ public final class StatusService {
 
     private NodeReport createReport(ReportRequest request, boolean overloaded) {
         return new NodeReport(
-                catalog.getSnapshot().getVersion() > 0,
+                catalog.getSnapshot().getVersion() > 0
+                        && catalog.getDivergence().isEmpty(),
                 heapUsedBytes.getAsLong(),
                 DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
                 overloaded,

@@ -9,10 +9,14 @@ import org.australis.core.wire.WireWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's copy of the catalog on disk. A version becomes visible when it is durable, so a restart never undoes one. */
+/**
+ * A node's copy of the catalog on disk. A version becomes visible when it is durable, so a restart never undoes one. An
+ * update with another history is never applied. If its sender follows a leader, the copy has diverged from the catalog.
+ */
 final class CatalogCopy {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
     private static final FileFormat FORMAT = FileFormats.CATALOG_COPY;
+    private static final int FIRST_FORMAT_WITH_HASHES = 4;
     private static final long MIN_COMPACTION_BYTES = 1 << 20;
 
     private final CompactingLog log;
@@ -21,6 +25,7 @@ final class CatalogCopy {
     private CatalogState visibleState;
     private long catalogId;
     private boolean compactionRequired;
+    private String divergence = "";
 
     CatalogCopy(Storage storage, Runnable changeListener) {
         this.log = new CompactingLog(storage, "catalog/copy", FORMAT);
@@ -28,7 +33,8 @@ final class CatalogCopy {
         for (byte[] record : log.recover()) {
             WireReader reader = new WireReader(record);
             catalogId = reader.readLong();
-            receivedState = receivedState.applyDelta(CatalogDelta.read(reader));
+            receivedState =
+                    receivedState.applyDelta(CatalogDelta.read(reader, log.getVersion() >= FIRST_FORMAT_WITH_HASHES));
         }
         visibleState = receivedState;
         compactionRequired = log.isCompactionRequired();
@@ -47,16 +53,36 @@ final class CatalogCopy {
         return receivedState.getVersion();
     }
 
-    /** Returns false if the copy belongs to another catalog, which happens when every voter has lost its disk. */
-    boolean isCompatible(long otherCatalogId) {
-        return receivedState.getVersion() == 0 || catalogId == otherCatalogId;
+    /** Returns how the copy differs from the catalog, or empty. */
+    String getDivergence() {
+        return divergence;
     }
 
-    void applyDelta(long senderCatalogId, CatalogDelta delta) {
-        if (!isCompatible(senderCatalogId) || !delta.isApplicable(receivedState.getVersion())) {
-            return;
+    /** Applies an update from {@code source}, and returns false if it has another history than this copy. */
+    boolean applyUpdate(String source, CatalogProtocol.Update update) {
+        CatalogDelta delta = update.delta();
+        long version = receivedState.getVersion();
+        boolean hasLeader = !update.leader().isEmpty();
+        if (version > 0 && (catalogId != update.catalogId() || receivedState.conflictsWith(delta))) {
+            if (hasLeader && divergence.isEmpty()) {
+                divergence = "the catalog copy at version " + version + " has diverged from version "
+                        + delta.getToVersion() + " of " + source
+                        + "; restore the voters' latest disks, or erase this node's";
+                LOG.error("{}", divergence);
+            }
+            return false;
         }
-        catalogId = senderCatalogId;
+        if (hasLeader && (delta.isApplicable(version) || delta.getToVersion() == version)) {
+            divergence = "";
+        }
+        if (delta.isApplicable(version)) {
+            catalogId = update.catalogId();
+            applyDelta(delta);
+        }
+        return true;
+    }
+
+    private void applyDelta(CatalogDelta delta) {
         CatalogState nextState = receivedState.applyDelta(delta);
         receivedState = nextState;
         try {

@@ -3,6 +3,7 @@ package org.australis.cluster.catalog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -13,6 +14,7 @@ public final class CatalogDelta {
     private final long lastDeleteVersion;
     private final List<CatalogEntry> changedEntries;
     private final List<String> liveKeys;
+    private final HashChain hashes;
 
     /** {@code liveKeys} lists every key of {@code toVersion} if one was deleted after {@code fromVersion}. */
     CatalogDelta(
@@ -20,21 +22,29 @@ public final class CatalogDelta {
             long toVersion,
             long lastDeleteVersion,
             List<CatalogEntry> changedEntries,
-            List<String> liveKeys) {
+            List<String> liveKeys,
+            HashChain hashes) {
         this.fromVersion = fromVersion;
         this.toVersion = toVersion;
         this.lastDeleteVersion = lastDeleteVersion;
         this.changedEntries = changedEntries;
         this.liveKeys = liveKeys;
+        this.hashes = hashes;
     }
 
     public static CatalogDelta read(WireReader reader) {
+        return read(reader, true);
+    }
+
+    /** {@code hasHashes} is false for data in format 3. */
+    public static CatalogDelta read(WireReader reader, boolean hasHashes) {
         return new CatalogDelta(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readList(CatalogEntry::read),
-                reader.readList(WireReader::readString));
+                reader.readList(WireReader::readString),
+                hasHashes ? HashChain.read(reader) : HashChain.EMPTY);
     }
 
     public void write(WireWriter writer) {
@@ -43,6 +53,7 @@ public final class CatalogDelta {
         writer.writeVarLong(lastDeleteVersion);
         writer.writeList(changedEntries, CatalogEntry::write);
         writer.writeList(liveKeys, WireWriter::writeString);
+        hashes.write(writer);
     }
 
     /** Returns whether the delta leads from {@code version} to a later one. */
@@ -54,20 +65,25 @@ public final class CatalogDelta {
         return toVersion;
     }
 
+    HashChain getHashes() {
+        return hashes;
+    }
+
     long getLastDeleteVersion() {
         return lastDeleteVersion;
     }
 
     /** Updates the entries. Those that are already current keep their identity. */
     void applyTo(Map<String, CatalogEntry> entriesByKey) {
-        if (lastDeleteVersion > fromVersion) {
+        if (fromVersion == 0) {
+            entriesByKey
+                    .keySet()
+                    .retainAll(changedEntries.stream().map(CatalogEntry::getKey).collect(Collectors.toSet()));
+        } else if (lastDeleteVersion > fromVersion) {
             entriesByKey.keySet().retainAll(new HashSet<>(liveKeys));
         }
         for (CatalogEntry entry : changedEntries) {
-            entriesByKey.merge(
-                    entry.getKey(),
-                    entry,
-                    (current, next) -> current.getVersion() == next.getVersion() ? current : next);
+            entriesByKey.merge(entry.getKey(), entry, (current, next) -> current.hasSameContent(next) ? current : next);
         }
     }
 }

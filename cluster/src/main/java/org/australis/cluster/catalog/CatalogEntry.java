@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.australis.core.AustralisException;
@@ -53,6 +54,10 @@ final class CatalogEntry {
 
     long getVersion() {
         return version;
+    }
+
+    boolean hasSameContent(CatalogEntry other) {
+        return version == other.version && Arrays.equals(value, other.value);
     }
 
     int getSizeBytes() {

@@ -6,7 +6,7 @@ import org.australis.protocol.rpc.RpcMethod;
 
 /** The messages between a node and the voters. */
 public final class CatalogProtocol {
-    /** Sent to every voter. The leader appends the transaction, and each voter answers when it has applied it. */
+    /** Sent to every voter. The leader appends the part, and each voter answers when it has applied it. */
     public static final RpcMethod<SubmitRequest, SubmitResponse> SUBMIT =
             new RpcMethod<>("catalog_submit", SubmitRequest.class, SubmitResponse.class);
 
@@ -16,17 +16,21 @@ public final class CatalogProtocol {
 
     private CatalogProtocol() {}
 
-    /** {@code requestId} is random, and makes repeated requests take effect once. {@code transaction} is encoded. */
-    public record SubmitRequest(long requestId, byte[] transaction, long knownVersion) {}
+    /** {@code knownVersion} is the version of the sender's copy. */
+    public record SubmitRequest(TransactionPart part, long knownVersion) {}
 
-    /** {@code update} is an encoded {@link Update} from the known version, or empty if that would be large. */
-    public record SubmitResponse(boolean applied, long version, byte[] update) {}
+    /** {@code applied} is meaningful for the last part of a transaction. */
+    public record SubmitResponse(boolean applied, VersionResponse current) {}
 
     /** {@code forwarded} is whether another voter sent the request, so that it is not forwarded again. */
     public record VersionRequest(boolean forwarded) {}
 
-    /** The version that includes every transaction acknowledged before the request. */
-    public record VersionResponse(long version) {}
+    /**
+     * A version that includes every transaction acknowledged before the request.
+     *
+     * @param update an encoded {@link Update} by which {@code voter} lets the receiver verify and advance its copy
+     */
+    public record VersionResponse(String voter, long version, byte[] update) {}
 
     /**
      * What a voter sends on a watch session, after the node has sent its version.

@@ -1,16 +1,24 @@
 package org.australis.cluster.catalog;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 import org.australis.protocol.session.Messenger;
 import org.australis.protocol.session.Service;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 
-/** Serves the watches of other nodes. Versions that are published while a connection is full are sent as one delta. */
+/**
+ * Serves the watches of other nodes. A large update is sent in slices, of which few are unacknowledged, so that other
+ * messages on the connection pass it. Versions that are published meanwhile are sent as one delta.
+ */
 public final class CatalogPublisher {
+    private static final int MAX_UNACKNOWLEDGED_SLICE_COUNT = 8;
+
     private final Set<Watcher> watchers = new LinkedHashSet<>();
     private final LongSupplier catalogIdSupplier;
     private CatalogState state = CatalogState.EMPTY;
@@ -33,6 +41,12 @@ public final class CatalogPublisher {
         watchers.forEach(Watcher::sendUpdate);
     }
 
+    /** Serves no state until the next one is published. */
+    void withdrawState() {
+        state = CatalogState.EMPTY;
+        publishState(state, "");
+    }
+
     public long getVersion() {
         return state.getVersion();
     }
@@ -41,12 +55,20 @@ public final class CatalogPublisher {
         return leader;
     }
 
-    public CatalogProtocol.Update createUpdate(long knownVersion) {
-        return new CatalogProtocol.Update(catalogIdSupplier.getAsLong(), leader, state.createDelta(knownVersion));
+    /** Returns the encoded update from {@code knownVersion}. From a later version than the state's, it has only a hash. */
+    public byte[] encodeUpdate(long knownVersion) {
+        WireWriter writer = new WireWriter();
+        new CatalogProtocol.Update(catalogIdSupplier.getAsLong(), leader, state.createDelta(knownVersion))
+                .write(writer);
+        return writer.toByteArray();
     }
 
+    /** The first message of a watch is the node's version. Each later one acknowledges a slice other than the last. */
     private final class Watcher implements SessionHandler {
         private final Session session;
+        private final Deque<byte[]> unsentSlices = new ArrayDeque<>();
+        private int unacknowledgedSliceCount;
+        private long knownVersion;
         private long sentVersion;
         private String sentLeader = "";
 
@@ -56,8 +78,11 @@ public final class CatalogPublisher {
 
         @Override
         public void onMessage(Session sender, WireReader message) {
-            sentVersion = message.readVarLong();
-            watchers.add(this);
+            if (watchers.add(this)) {
+                knownVersion = message.readVarLong();
+            } else {
+                unacknowledgedSliceCount--;
+            }
             sendUpdate();
         }
 
@@ -72,11 +97,22 @@ public final class CatalogPublisher {
         }
 
         void sendUpdate() {
-            boolean changed = state.getVersion() > sentVersion || !leader.equals(sentLeader);
-            if (changed && session.isWritable()) {
-                session.send(createUpdate(sentVersion)::write);
-                sentVersion = Math.max(sentVersion, state.getVersion());
-                sentLeader = leader;
+            while (unacknowledgedSliceCount < MAX_UNACKNOWLEDGED_SLICE_COUNT
+                    && (!unsentSlices.isEmpty() || state.getVersion() != sentVersion || !leader.equals(sentLeader))
+                    && session.isWritable()) {
+                if (unsentSlices.isEmpty()) {
+                    unsentSlices.addAll(ByteSlices.splitBytes(encodeUpdate(knownVersion), TransactionPart.MAX_BYTES));
+                    sentVersion = state.getVersion();
+                    sentLeader = leader;
+                    knownVersion = Math.max(knownVersion, sentVersion);
+                }
+                byte[] slice = unsentSlices.remove();
+                boolean isLast = unsentSlices.isEmpty();
+                unacknowledgedSliceCount += isLast ? 0 : 1;
+                session.send(writer -> {
+                    writer.writeBoolean(isLast);
+                    writer.writeBytes(slice);
+                });
             }
         }
     }

@@ -1,22 +1,21 @@
 package org.australis.cluster.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.session.Messenger;
 import org.australis.protocol.session.Service;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.australis.protocol.session.TrafficClass;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A session on which a voter or a parent sends the changes of the catalog to this node's copy. */
 final class CatalogWatch implements SessionHandler {
-    private static final Logger LOG = LoggerFactory.getLogger(CatalogWatch.class);
-
     private final CatalogCopy copy;
     private final Session session;
     private final String source;
     private final Runnable leaderListener;
+    private final List<byte[]> receivedSlices = new ArrayList<>();
     private String leader = "";
 
     CatalogWatch(Messenger messenger, String source, CatalogCopy copy, Runnable leaderListener) {
@@ -50,20 +49,26 @@ final class CatalogWatch implements SessionHandler {
 
     @Override
     public void onMessage(Session sender, WireReader message) {
-        CatalogProtocol.Update update = CatalogProtocol.Update.read(message);
-        if (!copy.isCompatible(update.catalogId())) {
-            LOG.error(
-                    "node {} serves another catalog than this node's copy; restore the voters' disks, or erase this node's",
-                    source);
+        boolean isLast = message.readBoolean();
+        receivedSlices.add(message.readBytes());
+        if (!isLast) {
+            sender.send(_ -> {});
             return;
         }
+        CatalogProtocol.Update update =
+                CatalogProtocol.Update.read(new WireReader(ByteSlices.joinSlices(receivedSlices)));
+        receivedSlices.clear();
+        // The copy's listeners publish the leader, so it is set first.
         leader = update.leader();
-        copy.applyDelta(update.catalogId(), update.delta());
+        if (!copy.applyUpdate(source, update)) {
+            leader = "";
+        }
         leaderListener.run();
     }
 
     @Override
     public void onClose(Session closedSession) {
+        receivedSlices.clear();
         leader = "";
         leaderListener.run();
     }

@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 import org.australis.cluster.catalog.CatalogProtocol.SubmitRequest;
 import org.australis.cluster.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.cluster.catalog.CatalogProtocol.VersionRequest;
+import org.australis.cluster.catalog.CatalogProtocol.VersionResponse;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -28,6 +30,9 @@ public final class ReplicatedCatalog implements Catalog {
 
     /** A large transaction goes to the leader alone at first; a small one goes to all voters almost at once. */
     private static final long HEDGE_NANOS_PER_BYTE = 2 * Timestamps.MICROSECOND;
+
+    /** Bounds the bytes of one transaction behind which another can queue. */
+    private static final int MAX_PENDING_PART_COUNT = 4;
 
     private record VersionWaiter(long version, CompletableFuture<CatalogState> future) {}
 
@@ -72,25 +77,40 @@ public final class ReplicatedCatalog implements Catalog {
         return !watches.listLeaders().isEmpty();
     }
 
+    /** Returns how the node's copy differs from the catalog, or empty. A copy that differs receives no changes. */
+    public String getDivergence() {
+        return copy.getDivergence();
+    }
+
     @Override
     public CompletableFuture<Boolean> submit(Transaction transaction) {
         WireWriter writer = new WireWriter();
         transaction.write(writer);
-        SubmitRequest request = new SubmitRequest(
-                endpoint.environment().random().nextLong(), writer.toByteArray(), copy.getReceivedVersion());
-        Set<String> targets = new LinkedHashSet<>(watches.listLeaders());
-        targets.addAll(endpoint.config().catalogVoters());
-        long hedgeDelayNanos = HEDGE_NANOS_PER_BYTE * writer.size();
-        long timeoutNanos = SUBMIT_TIMEOUT_NANOS + hedgeDelayNanos;
-        return Futures.prefixError(
-                        HedgedCall.start(
-                                endpoint.scheduler(),
-                                List.copyOf(targets),
-                                hedgeDelayNanos,
-                                timeoutNanos,
-                                voter -> endpoint.rpc().call(voter, CatalogProtocol.SUBMIT, request, timeoutNanos)),
-                        "the catalog did not confirm the change")
-                .thenCompose(this::awaitTransaction);
+        if (writer.size() > Transaction.MAX_BYTES) {
+            return CompletableFuture.failedFuture(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the catalog change has " + writer.size() + " bytes, but the limit is " + Transaction.MAX_BYTES));
+        }
+        if (!getDivergence().isEmpty()) {
+            return createDivergenceError();
+        }
+        List<byte[]> slices = ByteSlices.splitBytes(writer.toByteArray(), TransactionPart.MAX_BYTES);
+        long transactionId = endpoint.environment().random().nextLong();
+        long hedgeDelayNanos =
+                HEDGE_NANOS_PER_BYTE * Math.min(writer.size(), 2 * MAX_PENDING_PART_COUNT * TransactionPart.MAX_BYTES);
+        // A part follows the one that is MAX_PENDING_PART_COUNT before it, and the last part follows all others.
+        List<CompletableFuture<SubmitResponse>> responses = new ArrayList<>();
+        for (int index = 0; index < slices.size(); index++) {
+            TransactionPart part = new TransactionPart(transactionId, index, slices.size(), slices.get(index));
+            int startIndex = Math.max(0, index - MAX_PENDING_PART_COUNT);
+            int endIndex = part.completesTransaction() ? index : Math.max(0, index - MAX_PENDING_PART_COUNT + 1);
+            responses.add(Futures.collectAll(List.copyOf(responses.subList(startIndex, endIndex)))
+                    .thenCompose(_ -> submitPart(part, hedgeDelayNanos)));
+        }
+        long updateTimeoutNanos = SUBMIT_TIMEOUT_NANOS + HEDGE_NANOS_PER_BYTE * writer.size();
+        return Futures.prefixError(responses.getLast(), "the catalog did not confirm the change")
+                .thenCompose(response ->
+                        awaitVersion(response.current(), updateTimeoutNanos).thenApply(_ -> response.applied()));
     }
 
     /**
@@ -115,7 +135,7 @@ public final class ReplicatedCatalog implements Catalog {
                                                 new VersionRequest(false),
                                                 timeoutNanos)),
                         "the catalog has no reachable leader")
-                .thenCompose(response -> awaitVersion(response.version(), timeoutNanos));
+                .thenCompose(response -> awaitVersion(response, timeoutNanos));
     }
 
     /** Like {@link #synchronize}, but returns the local copy if the leader is unreachable or slow. */
@@ -125,15 +145,30 @@ public final class ReplicatedCatalog implements Catalog {
                 : CompletableFuture.completedFuture(getSnapshot());
     }
 
-    private CompletableFuture<Boolean> awaitTransaction(SubmitResponse response) {
-        if (response.update().length > 0) {
-            CatalogProtocol.Update update = CatalogProtocol.Update.read(new WireReader(response.update()));
-            copy.applyDelta(update.catalogId(), update.delta());
-        }
-        return awaitVersion(response.version(), SUBMIT_TIMEOUT_NANOS).thenApply(snapshot -> response.applied());
+    private CompletableFuture<SubmitResponse> submitPart(TransactionPart part, long hedgeDelayNanos) {
+        SubmitRequest request = new SubmitRequest(part, copy.getReceivedVersion());
+        Set<String> targets = new LinkedHashSet<>(watches.listLeaders());
+        targets.addAll(endpoint.config().catalogVoters());
+        long timeoutNanos = SUBMIT_TIMEOUT_NANOS + hedgeDelayNanos;
+        return HedgedCall.start(
+                endpoint.scheduler(),
+                List.copyOf(targets),
+                hedgeDelayNanos,
+                timeoutNanos,
+                voter -> endpoint.rpc().call(voter, CatalogProtocol.SUBMIT, request, timeoutNanos));
     }
 
-    private CompletableFuture<CatalogState> awaitVersion(long version, long timeoutNanos) {
+    private <T> CompletableFuture<T> createDivergenceError() {
+        return CompletableFuture.failedFuture(new AustralisException(
+                AustralisException.Code.UNAVAILABLE, "on node " + endpoint.name() + ", " + getDivergence()));
+    }
+
+    private CompletableFuture<CatalogState> awaitVersion(VersionResponse response, long timeoutNanos) {
+        copy.applyUpdate(response.voter(), CatalogProtocol.Update.read(new WireReader(response.update())));
+        if (!getDivergence().isEmpty()) {
+            return createDivergenceError();
+        }
+        long version = response.version();
         if (getSnapshot().getVersion() >= version) {
             return CompletableFuture.completedFuture(getSnapshot());
         }
@@ -148,8 +183,10 @@ public final class ReplicatedCatalog implements Catalog {
     }
 
     private void publishCopy() {
-        // An empty copy has no catalog id yet.
-        if (getSnapshot().getVersion() > 0) {
+        if (!getDivergence().isEmpty()) {
+            publisher.withdrawState();
+        } else if (getSnapshot().getVersion() > 0) {
+            // An empty copy has no catalog id yet.
             publisher.publishState(
                     getSnapshot(), watches.listLeaders().stream().findFirst().orElse(""));
         }

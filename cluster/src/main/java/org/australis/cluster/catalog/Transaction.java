@@ -13,6 +13,9 @@ import org.australis.core.wire.WireWriter;
  * @param expectedVersions the entry version that each key must have; 0 for an absent key
  */
 public record Transaction(Map<String, Long> expectedVersions, Map<String, byte[]> puts, Set<String> deletes) {
+    /** The limit of the encoded size. It is above that of the whole catalog. */
+    public static final int MAX_BYTES = 32 << 20;
+
     public static Transaction create() {
         return new Transaction(new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
     }

@@ -24,6 +24,7 @@ final class CatalogCluster {
     final List<String> voterNames;
     final Map<String, ReplicatedCatalog> catalogs = new TreeMap<>();
     final Map<String, CatalogVoter> voters = new TreeMap<>();
+    final Map<String, Endpoint> endpoints = new TreeMap<>();
     private final Map<Long, List<Counter>> contentsByVersion = new HashMap<>();
 
     CatalogCluster(long seed, int regionCount, int nodesPerRegion) {
@@ -62,6 +63,7 @@ final class CatalogCluster {
                         .getRoundTrip(
                                 endpoint.region(), ring.config.getNode(voter).region())))
                 .toList());
+        endpoints.put(endpoint.name(), endpoint);
         catalogs.put(endpoint.name(), catalog);
     }
 

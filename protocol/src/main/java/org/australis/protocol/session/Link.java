@@ -71,7 +71,7 @@ final class Link {
         this.principal = principal;
         this.dialer = dialer;
         heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
-        isControl = trafficClass == TrafficClass.CONTROL;
+        isControl = trafficClass == TrafficClass.CONTROL || trafficClass == TrafficClass.CONSENSUS;
         writer = new FrameWriter(connection, messenger.getClock(), peerClock, messenger.getCreditBytes());
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();

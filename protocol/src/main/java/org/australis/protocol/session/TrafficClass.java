@@ -7,5 +7,7 @@ public enum TrafficClass {
     /** Backlog and other large transfers. */
     BULK,
     /** Requests and responses, which neither delay live data nor queue behind backlog. */
-    CONTROL
+    CONTROL,
+    /** Raft, whose heartbeats must not queue behind a large request. */
+    CONSENSUS
 }

@@ -10,9 +10,9 @@ import org.australis.cluster.catalog.CatalogProtocol.VersionRequest;
 import org.australis.cluster.catalog.CatalogProtocol.VersionResponse;
 import org.australis.cluster.catalog.CatalogPublisher;
 import org.australis.cluster.catalog.CatalogState;
+import org.australis.cluster.catalog.TransactionPart;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.WireWriter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,6 @@ final class CatalogServer {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogServer.class);
     private static final long HOLD_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
     private static final long FORWARD_TIMEOUT_NANOS = Timestamps.SECOND;
-    private static final int MAX_INLINE_UPDATE_BYTES = 256 << 10;
 
     private static final class PendingRequest {
         final SubmitRequest request;
@@ -74,6 +73,15 @@ final class CatalogServer {
 
     private void publishChanges() {
         publicationScheduled = false;
+        publishState();
+        if (replica != null) {
+            for (PendingRequest pending : List.copyOf(pendingRequests)) {
+                advanceRequest(replica, pending);
+            }
+        }
+    }
+
+    private void publishState() {
         CatalogState state =
                 replica == null ? CatalogState.EMPTY : replica.getStateMachine().getState();
         String leader = replica == null ? "" : replica.getLeader();
@@ -83,11 +91,6 @@ final class CatalogServer {
             }
             publisher.publishState(state, leader);
         });
-        if (replica != null) {
-            for (PendingRequest pending : List.copyOf(pendingRequests)) {
-                advanceRequest(replica, pending);
-            }
-        }
     }
 
     private CompletableFuture<SubmitResponse> submitTransaction(SubmitRequest request) {
@@ -105,34 +108,46 @@ final class CatalogServer {
 
     private void advanceRequest(RaftReplica currentReplica, PendingRequest pending) {
         SubmitRequest request = pending.request;
-        Boolean applied = currentReplica.getStateMachine().findOutcome(request.requestId());
+        Boolean applied =
+                currentReplica.getStateMachine().findOutcome(request.part().computeRequestId());
         int term = currentReplica.getNode().getTerm().getTerm();
         if (applied != null) {
             pendingRequests.remove(pending);
-            store.runWhenDurable(() -> pending.response.complete(createResponse(applied, request.knownVersion())));
+            store.runWhenDurable(() ->
+                    pending.response.complete(new SubmitResponse(applied, createResponse(request.knownVersion()))));
         } else if (currentReplica.isLeader() && pending.appendedTerm != term) {
             pending.appendedTerm = term;
             Futures.addCallbacks(
-                    currentReplica
-                            .getNode()
-                            .replicate(CatalogStateMachine.encodeOperation(request.requestId(), request.transaction())),
+                    currentReplica.getNode().replicate(request.part()),
                     result -> {},
-                    error -> LOG.debug("request {} was not committed in term {}", request.requestId(), term, error));
+                    error -> LOG.debug(
+                            "request {} was not committed in term {}",
+                            request.part().computeRequestId(),
+                            term,
+                            error));
         }
     }
 
-    private SubmitResponse createResponse(boolean applied, long knownVersion) {
-        WireWriter update = new WireWriter();
-        publisher.createUpdate(knownVersion).write(update);
-        return new SubmitResponse(
-                applied,
+    /** Describes the published state. The changes after {@code knownVersion} are omitted if they are large. */
+    private VersionResponse createResponse(long knownVersion) {
+        byte[] update = publisher.encodeUpdate(knownVersion);
+        return new VersionResponse(
+                endpoint.name(),
                 publisher.getVersion(),
-                update.size() <= MAX_INLINE_UPDATE_BYTES ? update.toByteArray() : new byte[0]);
+                update.length <= TransactionPart.MAX_BYTES ? update : publisher.encodeUpdate(publisher.getVersion()));
+    }
+
+    /** Completes once the replica's current state is durable and published. */
+    private CompletableFuture<VersionResponse> awaitPublication() {
+        CompletableFuture<VersionResponse> response = new CompletableFuture<>();
+        publishState();
+        store.runWhenDurable(() -> response.complete(createResponse(publisher.getVersion())));
+        return response;
     }
 
     private CompletableFuture<VersionResponse> getLeaderVersion(VersionRequest request) {
         if (replica != null && replica.isLeader()) {
-            return replica.readCurrentState().thenApply(state -> new VersionResponse(state.getVersion()));
+            return replica.confirmLeadership().thenCompose(_ -> awaitPublication());
         }
         if (request.forwarded() || publisher.getLeader().isEmpty()) {
             return CompletableFuture.failedFuture(new AustralisException(

@@ -5,9 +5,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.australis.cluster.catalog.ByteSlices;
 import org.australis.cluster.catalog.CatalogDelta;
 import org.australis.cluster.catalog.CatalogState;
 import org.australis.cluster.catalog.Transaction;
+import org.australis.cluster.catalog.TransactionPart;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -18,27 +22,26 @@ final class CatalogStateMachine implements StateMachine {
 
     private static final int MAX_OUTCOME_COUNT = 4096;
 
+    /** The first byte of a snapshot. In format 3, that is the first version of its delta, which is 0. */
+    private static final int SNAPSHOT_FORMAT_VERSION = 4;
+
     private final Runnable changeListener;
+    private final LongConsumer snapshotListener;
     private final LinkedHashMap<Long, Boolean> outcomesByRequestId = new LinkedHashMap<>();
+    private PendingTransactions pendingTransactions = new PendingTransactions();
     private CatalogState state = CatalogState.EMPTY;
 
-    /** {@code changeListener} runs after each operation and snapshot. */
-    CatalogStateMachine(Runnable changeListener) {
+    /** {@code changeListener} runs after each operation and installed snapshot, and {@code snapshotListener} before one is taken. */
+    CatalogStateMachine(Runnable changeListener, LongConsumer snapshotListener) {
+        this.snapshotListener = snapshotListener;
         this.changeListener = changeListener;
-    }
-
-    static byte[] encodeOperation(long requestId, byte[] transaction) {
-        WireWriter writer = new WireWriter();
-        writer.writeLong(requestId);
-        writer.writeRaw(transaction, 0, transaction.length);
-        return writer.toByteArray();
     }
 
     CatalogState getState() {
         return state;
     }
 
-    /** Returns whether a request's conditions held, or null if it has not been applied. */
+    /** Returns whether a request has applied its transaction, or null if the request is not in the log yet. */
     @Nullable
     Boolean findOutcome(long requestId) {
         return outcomesByRequestId.get(requestId);
@@ -46,9 +49,15 @@ final class CatalogStateMachine implements StateMachine {
 
     @Override
     public Object runOperation(long commitIndex, Object operation) {
-        WireReader reader = new WireReader((byte[]) operation);
-        if (reader.remaining() > 0) {
-            applyTransaction(reader.readLong(), Transaction.read(reader));
+        if (operation instanceof TransactionPart part) {
+            applyOnce(part.computeRequestId(), () -> {
+                byte[] transaction = pendingTransactions.addPart(commitIndex, part);
+                return transaction == null ? null : state.commit(transaction);
+            });
+        } else if (operation instanceof byte[] bytes && bytes.length > 0) {
+            // An entry from format 3 adds no hash, so the chain starts at the same version on every voter.
+            WireReader reader = new WireReader(bytes);
+            applyOnce(reader.readLong(), () -> state.apply(Transaction.read(reader)));
         }
         changeListener.run();
         return commitIndex;
@@ -56,19 +65,27 @@ final class CatalogStateMachine implements StateMachine {
 
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+        snapshotListener.accept(commitIndex);
         WireWriter writer = new WireWriter();
+        writer.writeByte(SNAPSHOT_FORMAT_VERSION);
         state.createDelta(0).write(writer);
+        pendingTransactions.write(writer);
         writer.writeList(outcomesByRequestId.entrySet(), (entryWriter, outcome) -> {
             entryWriter.writeLong(outcome.getKey());
             entryWriter.writeBoolean(outcome.getValue());
         });
-        chunkConsumer.accept(writer.toByteArray());
+        SnapshotChunks.splitBytes(writer.toByteArray()).forEach(chunkConsumer);
     }
 
     @Override
     public void installSnapshot(long commitIndex, List<Object> chunks) {
-        WireReader reader = new WireReader((byte[]) chunks.getFirst());
-        state = CatalogState.EMPTY.applyDelta(CatalogDelta.read(reader));
+        byte[] snapshot =
+                ByteSlices.joinSlices(chunks.stream().map(byte[].class::cast).toList());
+        boolean isCurrentFormat = snapshot[0] == SNAPSHOT_FORMAT_VERSION;
+        int offset = isCurrentFormat ? 1 : 0;
+        WireReader reader = new WireReader(snapshot, offset, snapshot.length - offset);
+        state = CatalogState.EMPTY.applyDelta(CatalogDelta.read(reader, isCurrentFormat));
+        pendingTransactions = isCurrentFormat ? PendingTransactions.read(reader) : new PendingTransactions();
         outcomesByRequestId.clear();
         reader.readList(entryReader -> Map.entry(entryReader.readLong(), entryReader.readBoolean()))
                 .forEach(outcome -> outcomesByRequestId.put(outcome.getKey(), outcome.getValue()));
@@ -80,11 +97,12 @@ final class CatalogStateMachine implements StateMachine {
         return EMPTY_OPERATION;
     }
 
-    private void applyTransaction(long requestId, Transaction transaction) {
+    /** {@code change} returns the next state, or null if it does not apply a transaction. */
+    private void applyOnce(long requestId, Supplier<@Nullable CatalogState> change) {
         if (outcomesByRequestId.containsKey(requestId)) {
             return;
         }
-        CatalogState nextState = state.apply(transaction);
+        CatalogState nextState = change.get();
         if (nextState != null) {
             state = nextState;
         }

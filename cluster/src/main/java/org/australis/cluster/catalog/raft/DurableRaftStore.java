@@ -41,6 +41,7 @@ final class DurableRaftStore implements RaftStore {
 
     private final CompactingLog log;
     private final NavigableMap<Long, LogEntry> entriesByIndex = new TreeMap<>();
+    private final SnapshotChunks incompleteSnapshots = new SnapshotChunks();
     private VoterId id;
     private List<RaftEndpoint> founders = List.of();
     private boolean voting;
@@ -127,14 +128,16 @@ final class DurableRaftStore implements RaftStore {
         writeBase();
     }
 
+    /** Returns the state for a new run of MicroRaft, and discards the incomplete snapshots of the previous one. */
     RestoredRaftState createRestoredState() {
+        incompleteSnapshots.clear();
         SnapshotEntry snapshotEntry = snapshot == null
                 ? null
                 : MODELS.createSnapshotEntryBuilder()
                         .setIndex(snapshot.getIndex())
                         .setTerm(snapshot.getTerm())
                         .setGroupMembersView(snapshot.getGroupMembersView())
-                        .setSnapshotChunks(List.of(snapshot))
+                        .setSnapshotChunks(SnapshotChunks.splitSnapshot(snapshot))
                         .build();
         return new RestoredRaftState(
                 MODELS.createRaftEndpointPersistentStateBuilder()
@@ -180,13 +183,17 @@ final class DurableRaftStore implements RaftStore {
 
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) {
+        SnapshotChunk completeSnapshot = incompleteSnapshots.addChunk(chunk);
+        if (completeSnapshot == null) {
+            return;
+        }
         LogEntry lastCoveredEntry = entriesByIndex.get(chunk.getIndex());
         if (lastCoveredEntry != null && lastCoveredEntry.getTerm() == chunk.getTerm()) {
             entriesByIndex.headMap(chunk.getIndex(), true).clear();
         } else {
             entriesByIndex.clear();
         }
-        snapshot = chunk;
+        snapshot = completeSnapshot;
         writeBase();
     }
 
@@ -203,7 +210,7 @@ final class DurableRaftStore implements RaftStore {
 
     @Override
     public void deleteSnapshotChunks(long index, int chunkCount) {
-        // Only an incomplete snapshot is deleted, and a snapshot of one chunk is never incomplete.
+        incompleteSnapshots.deleteChunks(index);
     }
 
     @Override
@@ -224,7 +231,7 @@ final class DurableRaftStore implements RaftStore {
         switch (reader.readEnum(RecordType.values())) {
             case BASE -> {
                 readMetadata(reader);
-                snapshot = RaftLogCodec.readSnapshot(reader);
+                snapshot = RaftLogCodec.readSnapshot(reader, 0, 1);
                 addEntries(reader.readList(RaftLogCodec::readEntry));
             }
             case METADATA -> readMetadata(reader);

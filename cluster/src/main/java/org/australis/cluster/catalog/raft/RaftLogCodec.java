@@ -8,28 +8,48 @@ import io.microraft.model.log.LogEntry;
 import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.log.SnapshotChunk;
 import java.util.Arrays;
+import org.australis.cluster.catalog.TransactionPart;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes log entries and snapshots. An operation is a byte array or a membership change; a snapshot has one chunk. */
+/** Encodes log entries and snapshots.  */
 final class RaftLogCodec {
     static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
 
+    /** The ordinals are part of the file format. */
+    private enum OperationType {
+        /** Empty, or a request id and a whole transaction from format 3. */
+        BYTES,
+        MEMBERSHIP_CHANGE,
+        TRANSACTION_PART
+    }
+
     private RaftLogCodec() {}
+
+    static int getPayloadBytes(LogEntry entry) {
+        return switch (entry.getOperation()) {
+            case TransactionPart part -> part.bytes().length;
+            case byte[] bytes -> bytes.length;
+            default -> 0;
+        };
+    }
 
     static void writeEntry(WireWriter writer, LogEntry entry) {
         writer.writeVarLong(entry.getIndex());
         writer.writeInt(entry.getTerm());
         if (entry.getOperation() instanceof UpdateRaftGroupMembersOp change) {
-            writer.writeBoolean(true);
+            writer.writeEnum(OperationType.MEMBERSHIP_CHANGE);
             VoterId.writeList(writer, change.getMembers());
             VoterId.writeList(writer, change.getVotingMembers());
             VoterId.write(writer, change.getEndpoint());
             writer.writeString(change.getMode().name());
+        } else if (entry.getOperation() instanceof TransactionPart part) {
+            writer.writeEnum(OperationType.TRANSACTION_PART);
+            TransactionPart.write(writer, part);
         } else {
-            writer.writeBoolean(false);
+            writer.writeEnum(OperationType.BYTES);
             writer.writeBytes((byte[]) entry.getOperation());
         }
     }
@@ -38,7 +58,12 @@ final class RaftLogCodec {
         return MODELS.createLogEntryBuilder()
                 .setIndex(reader.readVarLong())
                 .setTerm(reader.readInt())
-                .setOperation(reader.readBoolean() ? readMembershipChange(reader) : reader.readBytes())
+                .setOperation(
+                        switch (reader.readEnum(OperationType.values())) {
+                            case BYTES -> reader.readBytes();
+                            case MEMBERSHIP_CHANGE -> readMembershipChange(reader);
+                            case TRANSACTION_PART -> TransactionPart.read(reader);
+                        })
                 .build();
     }
 
@@ -66,7 +91,7 @@ final class RaftLogCodec {
         }
     }
 
-    static @Nullable SnapshotChunk readSnapshot(WireReader reader) {
+    static @Nullable SnapshotChunk readSnapshot(WireReader reader, int chunkIndex, int chunkCount) {
         if (!reader.readBoolean()) {
             return null;
         }
@@ -75,8 +100,8 @@ final class RaftLogCodec {
                 .setTerm(reader.readInt())
                 .setGroupMembersView(readMembers(reader))
                 .setOperation(reader.readBytes())
-                .setSnapshotChunkIndex(0)
-                .setSnapshotChunkCount(1)
+                .setSnapshotChunkIndex(chunkIndex)
+                .setSnapshotChunkCount(chunkCount)
                 .build();
     }
 

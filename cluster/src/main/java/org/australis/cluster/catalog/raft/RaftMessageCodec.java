@@ -2,6 +2,7 @@ package org.australis.cluster.catalog.raft;
 
 import static org.australis.cluster.catalog.raft.RaftLogCodec.MODELS;
 
+import io.microraft.model.log.SnapshotChunk;
 import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
@@ -12,12 +13,18 @@ import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
+import org.australis.cluster.catalog.TransactionPart;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
 /** Encodes MicroRaft's messages. Leadership transfer is not used, so its message has no encoding. */
 final class RaftMessageCodec {
     static final String GROUP_ID = "catalog";
+
+    /** The limit of a message's entries or snapshot chunk: 52 ms at 20 Mbit/s, against a leader timeout of 1 s. */
+    static final int MAX_PAYLOAD_BYTES = 2 * TransactionPart.MAX_BYTES;
+
+    private static final int MAX_SNAPSHOT_CHUNK_COUNT = Integer.MAX_VALUE / MAX_PAYLOAD_BYTES;
 
     /** The ordinals are part of the wire format. */
     private enum Type {
@@ -72,7 +79,10 @@ final class RaftMessageCodec {
                         request.getQuerySequenceNumber(),
                         request.getFlowControlSequenceNumber());
                 writer.writeBoolean(request.isSenderLeader());
-                RaftLogCodec.writeSnapshot(writer, request.getSnapshotChunk());
+                SnapshotChunk chunk = request.getSnapshotChunk();
+                writer.writeVarLong(request.getTotalSnapshotChunkCount());
+                writer.writeVarLong(chunk == null ? 0 : chunk.getSnapshotChunkIndex());
+                RaftLogCodec.writeSnapshot(writer, chunk);
                 VoterId.writeList(writer, request.getSnapshottedMembers());
                 RaftLogCodec.writeMembers(writer, request.getGroupMembersView());
             }
@@ -81,6 +91,7 @@ final class RaftMessageCodec {
                         writer,
                         Type.SNAPSHOT_RESPONSE,
                         response.getSnapshotIndex(),
+                        response.getRequestedSnapshotChunkIndex(),
                         response.getQuerySequenceNumber(),
                         response.getFlowControlSequenceNumber());
             case PreVoteRequest request ->
@@ -137,30 +148,16 @@ final class RaftMessageCodec {
                         .setQuerySequenceNumber(reader.readVarLong())
                         .setFlowControlSequenceNumber(reader.readVarLong())
                         .build();
-            case SNAPSHOT_REQUEST ->
-                MODELS.createInstallSnapshotRequestBuilder()
-                        .setGroupId(GROUP_ID)
-                        .setSender(sender)
-                        .setTerm(term)
-                        .setSnapshotTerm(reader.readVarInt())
-                        .setSnapshotIndex(reader.readVarLong())
-                        .setQuerySequenceNumber(reader.readVarLong())
-                        .setFlowControlSequenceNumber(reader.readVarLong())
-                        .setSenderLeader(reader.readBoolean())
-                        .setSnapshotChunk(RaftLogCodec.readSnapshot(reader))
-                        .setSnapshottedMembers(VoterId.readList(reader))
-                        .setGroupMembersView(RaftLogCodec.readMembers(reader))
-                        .setTotalSnapshotChunkCount(1)
-                        .build();
+            case SNAPSHOT_REQUEST -> readSnapshotRequest(reader, sender, term);
             case SNAPSHOT_RESPONSE ->
                 MODELS.createInstallSnapshotResponseBuilder()
                         .setGroupId(GROUP_ID)
                         .setSender(sender)
                         .setTerm(term)
                         .setSnapshotIndex(reader.readVarLong())
+                        .setRequestedSnapshotChunkIndex(reader.readVarInt())
                         .setQuerySequenceNumber(reader.readVarLong())
                         .setFlowControlSequenceNumber(reader.readVarLong())
-                        .setRequestedSnapshotChunkIndex(0)
                         .build();
             case PRE_VOTE_REQUEST ->
                 MODELS.createPreVoteRequestBuilder()
@@ -194,6 +191,25 @@ final class RaftMessageCodec {
                         .setGranted(reader.readBoolean())
                         .build();
         };
+    }
+
+    private static InstallSnapshotRequest readSnapshotRequest(WireReader reader, VoterId sender, int term) {
+        InstallSnapshotRequest.InstallSnapshotRequestBuilder builder = MODELS.createInstallSnapshotRequestBuilder()
+                .setGroupId(GROUP_ID)
+                .setSender(sender)
+                .setTerm(term)
+                .setSnapshotTerm(reader.readVarInt())
+                .setSnapshotIndex(reader.readVarLong())
+                .setQuerySequenceNumber(reader.readVarLong())
+                .setFlowControlSequenceNumber(reader.readVarLong())
+                .setSenderLeader(reader.readBoolean());
+        int chunkCount = reader.readCount(MAX_SNAPSHOT_CHUNK_COUNT);
+        int chunkIndex = reader.readCount(chunkCount);
+        return builder.setTotalSnapshotChunkCount(chunkCount)
+                .setSnapshotChunk(RaftLogCodec.readSnapshot(reader, chunkIndex, chunkCount))
+                .setSnapshottedMembers(VoterId.readList(reader))
+                .setGroupMembersView(RaftLogCodec.readMembers(reader))
+                .build();
     }
 
     private static void writeFields(WireWriter writer, Type type, long... fields) {

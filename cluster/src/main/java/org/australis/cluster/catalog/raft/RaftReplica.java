@@ -5,15 +5,18 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.impl.statemachine.NoOp;
+import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.AppendEntriesFailureResponse;
+import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.report.RaftNodeReport;
 import io.microraft.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import org.australis.cluster.catalog.CatalogState;
 import org.australis.core.AustralisException;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
@@ -44,7 +47,7 @@ final class RaftReplica implements Transport {
     private final Runnable changeListener;
     private final RaftExecutor executor;
     private final ElectionFilter electionFilter;
-    private final CatalogStateMachine stateMachine = new CatalogStateMachine(this::recordCommit);
+    private final CatalogStateMachine stateMachine;
     private final RaftNode node;
     private int lastCommitTerm;
     private boolean failed;
@@ -63,6 +66,8 @@ final class RaftReplica implements Transport {
         this.changeListener = changeListener;
         this.executor = new RaftExecutor(endpoint.environment());
         this.electionFilter = new ElectionFilter(endpoint.name());
+        // The chunks of an own snapshot must not mix with received ones of the same index.
+        this.stateMachine = new CatalogStateMachine(this::recordCommit, index -> store.deleteSnapshotChunks(index, 0));
         this.node = RaftNode.newBuilder()
                 .setGroupId(RaftMessageCodec.GROUP_ID)
                 .setRestoredState(store.createRestoredState())
@@ -101,19 +106,19 @@ final class RaftReplica implements Transport {
     }
 
     /**
-     * Completes with a state that includes every commit before the call. A majority must acknowledge a later heartbeat,
+     * Completes with the commit index once the state machine has applied every commit before the call. A majority must acknowledge a later heartbeat,
      * so it fails with UNAVAILABLE on a follower and on a deposed leader.
      */
-    CompletableFuture<CatalogState> readCurrentState() {
+    CompletableFuture<Long> confirmLeadership() {
         return node.query(NoOp.INSTANCE, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-                .handle((_, error) -> {
+                .handle((result, error) -> {
                     if (error != null) {
                         throw new AustralisException(
                                 AustralisException.Code.UNAVAILABLE,
                                 "no majority has confirmed voter " + endpoint.name() + " as the catalog leader",
                                 error);
                     }
-                    return stateMachine.getState();
+                    return result.getCommitIndex();
                 });
     }
 
@@ -150,12 +155,40 @@ final class RaftReplica implements Transport {
         electionFilter.recordSentMessage((VoterId) target, message, endpoint.monotonicNanos());
         long lastIndex = store.getProgress().lastIndex();
         recovery.sendWhenDurable(
-                () -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, message, lastIndex));
+                () -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, limitSize(message), lastIndex));
     }
 
     @Override
     public boolean isReachable(RaftEndpoint target) {
         return endpoint.messenger().isResponsive(((VoterId) target).node());
+    }
+
+    /** MicroRaft limits a batch only by count, and sends no heartbeat behind it. Any prefix is a valid batch. */
+    private static RaftMessage limitSize(RaftMessage message) {
+        if (!(message instanceof AppendEntriesRequest request)) {
+            return message;
+        }
+        List<LogEntry> entries = new ArrayList<>();
+        int sizeBytes = 0;
+        for (LogEntry entry : request.getLogEntries()) {
+            sizeBytes += RaftLogCodec.getPayloadBytes(entry);
+            if (sizeBytes > RaftMessageCodec.MAX_PAYLOAD_BYTES && !entries.isEmpty()) {
+                break;
+            }
+            entries.add(entry);
+        }
+        return RaftLogCodec.MODELS
+                .createAppendEntriesRequestBuilder()
+                .setGroupId(request.getGroupId())
+                .setSender(request.getSender())
+                .setTerm(request.getTerm())
+                .setPreviousLogTerm(request.getPreviousLogTerm())
+                .setPreviousLogIndex(request.getPreviousLogIndex())
+                .setCommitIndex(request.getCommitIndex())
+                .setQuerySequenceNumber(request.getQuerySequenceNumber())
+                .setFlowControlSequenceNumber(request.getFlowControlSequenceNumber())
+                .setLogEntries(entries)
+                .build();
     }
 
     /**

@@ -48,7 +48,7 @@ final class VoterNetwork {
             if (!voter.equals(endpoint.name())) {
                 outgoingSessions.put(
                         voter,
-                        endpoint.messenger().connect(voter, Service.RAFT, TrafficClass.CONTROL, new HelloReceiver()));
+                        endpoint.messenger().connect(voter, Service.RAFT, TrafficClass.CONSENSUS, new HelloReceiver()));
             }
         }
     }
