@@ -106,7 +106,7 @@ final class IngestCommand implements Callable<Integer> {
             names = "--spool",
             paramLabel = "DIRECTORY",
             description = "Where unbounded input is kept until it is acknowledged, also across a"
-                    + " crash. Default: spool in the cluster directory.")
+                    + " crash, and where rows of abandoned spans are stored. Default: spool in the cluster directory.")
     @Nullable
     Path spoolDirectory;
 
@@ -214,9 +214,8 @@ final class IngestCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
                 close ? Timestamps.END : until,
                 resume,
-                noSpool || kafka.topic != null
-                        ? null
-                        : Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")));
+                Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")),
+                !noSpool && kafka.topic == null);
     }
 
     private KafkaInput createKafkaInput(String topic, IngestOptions options, PrintWriter messages) throws IOException {

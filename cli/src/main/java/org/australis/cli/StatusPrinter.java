@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -91,12 +92,22 @@ final class StatusPrinter {
                 output,
                 List.of("TABLE", "REGION", "SITE", "STREAMS", "STATE", "COMMITTED", "LIVE"),
                 groups.values().stream().map(StatusPrinter::formatStreams).toList());
-        for (StreamStatus stream : streams) {
-            if (!stream.abandonedSpans().isEmpty()) {
-                output.println("Stream '" + stream.name() + "' of " + stream.table() + " has abandoned spans: "
-                        + stream.abandonedSpans().stream().map(Span::toString).collect(Collectors.joining(", ")));
-            }
+        for (List<StreamStatus> group : groups.values()) {
+            printSpans(group, "abandoned spans", StreamStatus::abandonedSpans);
+            printSpans(group, "holes", StreamStatus::listHoles);
         }
+    }
+
+    /** Streams of {@code group} with equal spans share a line. */
+    private void printSpans(List<StreamStatus> group, String kind, Function<StreamStatus, List<Span>> getSpans) {
+        group.stream()
+                .filter(stream -> !getSpans.apply(stream).isEmpty())
+                .collect(Collectors.groupingBy(getSpans, LinkedHashMap::new, Collectors.toList()))
+                .forEach((spans, streams) -> output.println("Stream '"
+                        + streams.getFirst().name() + "' of "
+                        + streams.getFirst().table()
+                        + (streams.size() == 1 ? " has " : " and " + (streams.size() - 1) + " others have ") + kind
+                        + ": " + spans.stream().map(Span::toString).collect(Collectors.joining(", "))));
     }
 
     private void printQueries(List<QueryStatus> queries) {

@@ -55,6 +55,10 @@ final class CommandProcess implements AutoCloseable {
         }
     }
 
+    String readOutput() throws IOException {
+        return Files.readString(log);
+    }
+
     /** Returns the CPU time so far, or nothing once the process has ended. */
     Optional<Duration> findCpuTime() {
         return process.info().totalCpuDuration();

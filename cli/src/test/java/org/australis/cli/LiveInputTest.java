@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -138,9 +137,5 @@ class LiveInputTest extends SingleNodeFixture {
 
     private static IntStream listRowNumbers(int block) {
         return IntStream.range(block * BLOCK_ROW_COUNT, (block + 1) * BLOCK_ROW_COUNT);
-    }
-
-    private static void appendText(Path file, String text) throws IOException {
-        Files.writeString(file, text, StandardOpenOption.APPEND);
     }
 }

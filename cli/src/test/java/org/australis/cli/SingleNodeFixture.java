@@ -3,6 +3,7 @@ package org.australis.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -82,6 +83,10 @@ abstract class SingleNodeFixture {
 
     static Path writeFile(String... rows) throws IOException {
         return Files.writeString(Files.createTempFile(directory, "input", ".csv"), formatRows(rows));
+    }
+
+    static void appendText(Path file, String text) throws IOException {
+        Files.writeString(file, text, StandardOpenOption.APPEND);
     }
 
     static CommandResult runWithInput(String text, Object... arguments) {

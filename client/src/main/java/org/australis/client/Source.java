@@ -39,7 +39,7 @@ public final class Source implements AutoCloseable {
         quota = new SourceQuota(loop, definition.name(), options.maxUnacknowledgedBytes());
         spoolStorage = options.spoolDirectory() == null ? null : loop.process().openStorage(options.spoolDirectory());
         journal = spoolStorage == null ? null : openJournal(spoolStorage, definition.name(), endpoint);
-        sender = new SourceSender(endpoint, definition.name(), journal);
+        sender = new SourceSender(endpoint, definition.name(), journal, options.holeListener(), options.pauseHandler());
         List<CompletableFuture<Void>> recoveredSegments = new ArrayList<>();
         sender.visitPendingSegments((acknowledgement, byteCount) -> {
             recoveredSegments.add(acknowledgement);

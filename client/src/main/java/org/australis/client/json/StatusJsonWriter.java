@@ -65,15 +65,20 @@ public final class StatusJsonWriter {
         generator.writeBooleanField("source_connected", stream.sourceConnected());
         JsonFields.writeTimestamp(generator, "committed_frontier", stream.committedFrontier());
         JsonFields.writeTimestamp(generator, "live_frontier", stream.liveFrontier());
-        generator.writeArrayFieldStart("abandoned_spans");
-        for (Span span : stream.abandonedSpans()) {
+        writeSpans("abandoned_spans", stream.abandonedSpans());
+        writeSpans("holes", stream.listHoles());
+        generator.writeEndObject();
+    }
+
+    private void writeSpans(String field, List<Span> spans) throws IOException {
+        generator.writeArrayFieldStart(field);
+        for (Span span : spans) {
             generator.writeStartObject();
             JsonFields.writeTimestamp(generator, "from", span.from());
             JsonFields.writeTimestamp(generator, "to", span.to());
             generator.writeEndObject();
         }
         generator.writeEndArray();
-        generator.writeEndObject();
     }
 
     private void writeQuery(QueryStatus query) throws IOException {

@@ -4,26 +4,28 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.australis.core.AustralisException;
 import org.australis.protocol.source.LogOutline;
 import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
-import org.jspecify.annotations.Nullable;
 
 /** Holds the segments that a primary has logged, until an announcement shows whether their positions are committed. */
 final class CommitTracker {
     private record Key(LogPosition position, long segmentId) {}
 
-    private record Verdict(PendingSegment segment, @Nullable AustralisException refusal) {}
+    private record Verdict(PendingSegment segment, MemberMessage.Receipt receipt) {}
 
     private final NavigableMap<Key, Verdict> verdicts =
             new TreeMap<>(Comparator.comparing(Key::position).thenComparingLong(Key::segmentId));
     private final Consumer<PendingSegment> resender;
+    private final BiConsumer<PendingSegment, MemberMessage.Receipt> finisher;
     private LogOutline committed = LogOutline.EMPTY;
 
-    /** {@code resender} gets each segment that a later primary has not adopted. */
-    CommitTracker(Consumer<PendingSegment> resender) {
+    /** {@code resender} gets each segment that a later primary has not adopted, and {@code finisher} the others. */
+    CommitTracker(Consumer<PendingSegment> resender, BiConsumer<PendingSegment, MemberMessage.Receipt> finisher) {
+        this.finisher = finisher;
         this.resender = resender;
     }
 
@@ -31,9 +33,15 @@ final class CommitTracker {
         return verdicts.isEmpty();
     }
 
-    void addSegment(PendingSegment segment, LogPosition position, @Nullable AustralisException refusal) {
-        verdicts.put(new Key(position, segment.id), new Verdict(segment, refusal));
+    void addSegment(PendingSegment segment, LogPosition position, MemberMessage.Receipt receipt) {
+        verdicts.put(new Key(position, segment.id), new Verdict(segment, receipt));
+        segment.receiptPositions.add(position);
         settleSegments();
+    }
+
+    /** Forgets a segment that is complete or cancelled. */
+    void removeSegment(PendingSegment segment) {
+        segment.receiptPositions.forEach(position -> verdicts.remove(new Key(position, segment.id)));
     }
 
     void handleAnnouncement(LogOutline outline) {
@@ -45,6 +53,10 @@ final class CommitTracker {
 
     /** A later term whose primary has lost its disk may never be superseded, so its segments go to this one too. */
     void handleNewPrimary(Term term) {
+        if (committed.getLastPosition().term().isAfter(term)) {
+            // The members may have been restored from a copy, so that no announcement will exceed this one.
+            committed = LogOutline.EMPTY;
+        }
         Map<Key, Verdict> laterVerdicts = verdicts.tailMap(new Key(new LogPosition(term, Long.MAX_VALUE), 0), false);
         laterVerdicts.values().forEach(verdict -> resender.accept(verdict.segment()));
         laterVerdicts.clear();
@@ -54,8 +66,12 @@ final class CommitTracker {
         while (!verdicts.isEmpty() && verdicts.firstKey().position().compareTo(committed.getLastPosition()) <= 0) {
             Map.Entry<Key, Verdict> entry = verdicts.pollFirstEntry();
             if (committed.contains(entry.getKey().position())) {
-                entry.getValue().segment().complete(entry.getValue().refusal());
+                finisher.accept(entry.getValue().segment(), entry.getValue().receipt());
             } else {
+                entry.getValue()
+                        .segment()
+                        .receiptPositions
+                        .remove(entry.getKey().position());
                 resender.accept(entry.getValue().segment());
             }
         }

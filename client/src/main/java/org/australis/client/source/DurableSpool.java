@@ -7,8 +7,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +51,19 @@ final class DurableSpool implements Spool {
         Map<String, Long> boundaries = new TreeMap<>(acknowledgedBoundaries);
         writtenEntries.values().forEach(entry -> raiseBoundaries(boundaries, entry.extent));
         return boundaries;
+    }
+
+    /** Returns, for each stream, the spans of the written segments that are not released. */
+    Map<String, List<Span>> computePendingSpans() {
+        Map<String, SpanSet> spansByStream = new TreeMap<>();
+        for (LoggedEntry entry : writtenEntries.values()) {
+            for (String stream : entry.extent.streams()) {
+                spansByStream.computeIfAbsent(stream, _ -> new SpanSet()).add(entry.extent.from(), entry.extent.to());
+            }
+        }
+        return spansByStream.entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Map.Entry::getKey, spans -> spans.getValue().toList()));
     }
 
     @Override

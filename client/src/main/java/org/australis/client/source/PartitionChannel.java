@@ -5,14 +5,18 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.source.Hole;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +40,9 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final Map<String, MemberConnection> members = new LinkedHashMap<>();
     private final Set<String> streamSet = new HashSet<>();
     private final List<String> streams = new ArrayList<>();
-    private final CommitTracker commitTracker = new CommitTracker(this::enqueue);
+    private final CommitTracker commitTracker = new CommitTracker(this::enqueue, this::finishSegment);
+    private final HoleMonitor holeMonitor;
+    private final SequencedSet<Long> unfinishedIds = new LinkedHashSet<>();
     /** The unfinished segments that are still live, whether or not they have been sent. */
     private final NavigableMap<Long, PendingSegment> liveSegments = new TreeMap<>();
     /** The segments that the primary has yet to get. */
@@ -44,17 +50,25 @@ final class PartitionChannel implements MemberConnection.Listener {
     /** The segments that have been sent to the primary and have no receipt. */
     private final Map<Long, PendingSegment> sentSegments = new HashMap<>();
     /** The segments that the primary could not take yet. */
-    private final List<PendingSegment> deferredSegments = new ArrayList<>();
+    private final Set<PendingSegment> deferredSegments = new LinkedHashSet<>();
+    /**
+     * The segments that wait for a paused stream. A pause may last for days, so one of them is resent per
+     * {@link #RESEND_DELAY_NANOS}, and two more for each segment that the primary logs.
+     */
+    private final SequencedSet<PendingSegment> pausedSegments = new LinkedHashSet<>();
 
     private @Nullable MemberConnection primary;
     private Term primaryTerm = Term.NONE;
     private long epoch;
     private long resendNanos;
+    private long pausedResendNanos;
     private long lastPrimaryNanos;
     private long backlogStartNanos;
     private boolean closed;
 
-    PartitionChannel(Endpoint endpoint, String table, String region, List<String> memberNames) {
+    PartitionChannel(
+            Endpoint endpoint, String table, String region, List<String> memberNames, Consumer<Hole> holeListener) {
+        holeMonitor = new HoleMonitor(holeListener);
         this.endpoint = endpoint;
         this.table = table;
         this.region = region;
@@ -75,6 +89,7 @@ final class PartitionChannel implements MemberConnection.Listener {
 
     void addSegment(PendingSegment segment) {
         segment.streams.stream().filter(streamSet::add).forEach(streams::add);
+        unfinishedIds.add(segment.id);
         liveSegments.put(segment.id, segment);
         enqueue(segment);
         sendSegments();
@@ -85,6 +100,10 @@ final class PartitionChannel implements MemberConnection.Listener {
         liveSegments.remove(segment.id);
         unsentSegments.remove(segment.id);
         sentSegments.remove(segment.id);
+        deferredSegments.remove(segment);
+        pausedSegments.remove(segment);
+        unfinishedIds.remove(segment.id);
+        commitTracker.removeSegment(segment);
     }
 
     /** Runs the timeouts. Call it about every 50 ms. */
@@ -92,6 +111,10 @@ final class PartitionChannel implements MemberConnection.Listener {
         if (endpoint.monotonicNanos() >= resendNanos) {
             deferredSegments.forEach(this::enqueue);
             deferredSegments.clear();
+        }
+        if (endpoint.monotonicNanos() >= pausedResendNanos) {
+            pausedResendNanos = endpoint.monotonicNanos() + RESEND_DELAY_NANOS;
+            requeuePausedSegments(1);
         }
         sendSegments();
         MemberConnection target = hasResponsivePrimary() ? primary : findHedgeTarget();
@@ -154,12 +177,34 @@ final class PartitionChannel implements MemberConnection.Listener {
             return;
         }
         if (receipt.position() != null) {
-            commitTracker.addSegment(segment, receipt.position(), receipt.refusal());
+            requeuePausedSegments(2);
+            commitTracker.addSegment(segment, receipt.position(), receipt);
         } else if (receipt.refusal() != null) {
             segment.complete(receipt.refusal());
+        } else if (!receipt.details().pausedStream().isEmpty()) {
+            pausedSegments.add(segment);
+            segment.reportPause(receipt.details().pausedStream());
         } else {
             resendNanos = deferredSegments.isEmpty() ? endpoint.monotonicNanos() + RESEND_DELAY_NANOS : resendNanos;
             deferredSegments.add(segment);
+        }
+    }
+
+    private void finishSegment(PendingSegment segment, MemberMessage.Receipt receipt) {
+        Hole hole = receipt.details().hole();
+        if (hole != null && !unfinishedIds.isEmpty() && unfinishedIds.getFirst() == segment.id) {
+            holeMonitor.recordHole(hole, endpoint.monotonicNanos());
+        }
+        if (receipt.refusal() != null) {
+            segment.complete(receipt.refusal());
+        } else {
+            segment.acknowledge(receipt.details().abandonedRows(), endpoint.scheduler());
+        }
+    }
+
+    private void requeuePausedSegments(int maxCount) {
+        for (int count = 0; count < maxCount && !pausedSegments.isEmpty(); count++) {
+            enqueue(pausedSegments.removeFirst());
         }
     }
 

@@ -11,6 +11,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 
 /**
@@ -22,11 +23,13 @@ public final class SourceJournal {
      * What earlier processes have left.
      *
      * @param boundaries for each stream, the end of its latest segment that is acknowledged or spooled
+     * @param pendingSpans for each stream, the spans of the spooled segments
      * @param segmentCount the number of spooled segments, which the source sends again
      * @param heldRows may include rows before {@code boundaries}, which are also in a segment
      */
-    public record Recovery(Map<String, Long> boundaries, int segmentCount, Batch heldRows) {
-        public static final Recovery NONE = new Recovery(Map.of(), 0, Batch.EMPTY);
+    public record Recovery(
+            Map<String, Long> boundaries, Map<String, List<Span>> pendingSpans, int segmentCount, Batch heldRows) {
+        public static final Recovery NONE = new Recovery(Map.of(), Map.of(), 0, Batch.EMPTY);
     }
 
     private record HeldBatch(Spool.Entry entry, long latestTime) {}
@@ -49,6 +52,7 @@ public final class SourceJournal {
                 .toList();
         recovery = new Recovery(
                 Map.copyOf(segmentSpool.computeBoundaries()),
+                segmentSpool.computePendingSpans(),
                 segmentSpool.listWrittenEntries().size(),
                 Batch.concatenate(batches));
     }

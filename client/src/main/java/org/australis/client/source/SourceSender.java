@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
@@ -20,6 +21,7 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.Hole;
 import org.australis.protocol.source.SourceMessage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +48,8 @@ public final class SourceSender {
     private final String table;
     private final AdminClient admin;
     private final @Nullable SourceJournal journal;
+    private final Consumer<Hole> holeListener;
+    private final @Nullable PauseHandler pauseHandler;
     private final Spool spool;
     private final Scheduler.Timer pollTimer;
     private final Map<String, PartitionChannel> channelsByRegion = new TreeMap<>();
@@ -68,6 +72,18 @@ public final class SourceSender {
 
     /** With a {@code journal}, each segment is synced to it before it is sent, and those it holds are sent as backlog. */
     public SourceSender(Endpoint endpoint, String table, @Nullable SourceJournal journal) {
+        this(endpoint, table, journal, _ -> {}, null);
+    }
+
+    /** {@code holeListener} gets each hole that precedes an acknowledged segment and that this sender cannot fill. */
+    public SourceSender(
+            Endpoint endpoint,
+            String table,
+            @Nullable SourceJournal journal,
+            Consumer<Hole> holeListener,
+            @Nullable PauseHandler pauseHandler) {
+        this.holeListener = holeListener;
+        this.pauseHandler = pauseHandler;
         this.endpoint = endpoint;
         this.table = table.toLowerCase(Locale.ROOT);
         this.journal = journal;
@@ -161,7 +177,8 @@ public final class SourceSender {
     }
 
     private PendingSegment addSegment(Spool.Entry entry, boolean recovered) {
-        PendingSegment segment = new PendingSegment(nextSegmentId++, entry, endpoint.monotonicNanos(), recovered);
+        PendingSegment segment =
+                new PendingSegment(nextSegmentId++, entry, endpoint.monotonicNanos(), recovered, pauseHandler);
         pendingSegments.put(segment.id, segment);
         unacknowledgedBytes += entry.length();
         Futures.addCallbacks(segment.future, _ -> removeSegment(segment, null), error -> removeSegment(segment, error));
@@ -198,7 +215,8 @@ public final class SourceSender {
             }
         }
         channelsByRegion
-                .computeIfAbsent(region, _ -> new PartitionChannel(endpoint, table, region, listMembers(region)))
+                .computeIfAbsent(
+                        region, _ -> new PartitionChannel(endpoint, table, region, listMembers(region), holeListener))
                 .addSegment(segment);
         return true;
     }

@@ -77,6 +77,7 @@ final class BlockerDiagnosis {
             } else if (input.cause() != MissingInput.Cause.PAUSED) {
                 blockers.add(producerBlocker
                         .or(() -> diagnoseNodes(input, listReplicas(query, _ -> true)))
+                        .or(() -> HoleDiagnosis.findBlocker(input, streamsByPartition))
                         .orElseGet(() -> createDefaultBlocker(input)));
             }
         }

@@ -94,6 +94,7 @@ public final class StreamAdministration {
                                     stream.start(),
                                     stream.start(),
                                     List.of(),
+List.of(), 0,
                                     false,
                                     endpoint.environment().clock().wallNanos(),
                                     Timestamps.BEGINNING)))

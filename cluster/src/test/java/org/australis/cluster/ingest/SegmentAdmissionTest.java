@@ -133,7 +133,8 @@ class SegmentAdmissionTest {
 
         verifyCommittedRows(700, buildRows(605, 0, 0, 1));
         assertThat(listStatuses().getFirst().state()).isEqualTo("paused");
-        assertThat(listStatuses().getFirst().abandonedSpans()).containsExactly(new Span(BEGINNING, 600));
+        assertThat(listStatuses().getFirst().abandonedSpans())
+                .containsExactly(new Span(BEGINNING, 600), new Span(610, 700));
         verifyRefusal(FIRST, 0, 600, buildRows(300, 0, 0, 1), Code.CONFLICT, "was abandoned");
         verifyRefusal(FIRST, 700, 800, buildRows(750, 0, 0, 1), Code.CONFLICT, "the stream is paused");
 

@@ -80,19 +80,23 @@ public final class Ingest {
         StreamAssigner assigner = target.createAssigner(streams);
         Path root = options.spoolRoot();
         String table = target.getTable().name();
-        List<RunDirectory> earlierRuns = root == null ? List.of() : RunDirectory.listExisting(root, table);
-        RunDirectory directory = root != null && options.isUnbounded() ? RunDirectory.selectNew(root, table) : null;
-        try (Source source = openSource(directory);
-                RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, target.createSkewFilter());
-                IngestProgress progress = new IngestProgress(messages);
-                SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, progress, messages)) {
-            StreamPump pump = new StreamPump(target, options, source, progress, recovery, directory);
+        List<RunDirectory> earlierRuns = options.usesSpool() ? RunDirectory.listExisting(root, table) : List.of();
+        RunDirectory directory =
+                options.usesSpool() && options.isUnbounded() ? RunDirectory.selectNew(root, table) : null;
+        AbandonedRowFile abandonedRows = new AbandonedRowFile(root, target.getTable(), messages);
+        try (IngestProgress progress = new IngestProgress(messages, abandonedRows);
+                SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, progress, messages);
+                Source source = target.openSource(createSourceOptions(directory)
+                        .withPauseHandler(progress.createPauseHandler(true))
+                        .withHoleListener(recovery::reportHole));
+                RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, target.createSkewFilter())) {
+            StreamPump pump = new StreamPump(target, options, source, progress, recovery, directory, abandonedRows);
             try {
                 for (StreamDescription stream : streams) {
                     pump.addStream(stream);
                 }
-                long rowCount = pump.sendInput(feed, rejections);
-                messages.accept("acknowledged " + rowCount + " rows; "
+                pump.sendInput(feed, rejections);
+                messages.accept("acknowledged " + progress.getAcknowledgedRowCount() + " rows; "
                         + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + pump.getStreamCount()
                         + " of the table's " + target.getStreamCount() + " streams" + progress.describeSkippedRows());
             } catch (AustralisException exception) {
@@ -110,9 +114,9 @@ public final class Ingest {
         }
     }
 
-    private Source openSource(@Nullable RunDirectory directory) throws InterruptedException {
+    private static SourceOptions createSourceOptions(@Nullable RunDirectory directory) {
         if (directory == null) {
-            return target.openSource(new SourceOptions(MAX_UNACKNOWLEDGED_BYTES, null));
+            return new SourceOptions(MAX_UNACKNOWLEDGED_BYTES, null);
         }
         try {
             Directories.createPrivate(directory.path());
@@ -120,7 +124,7 @@ public final class Ingest {
             throw AustralisException.invalid("cannot create the spool directory " + directory.path() + " (" + exception
                     + "); pass a writable one with --spool");
         }
-        return target.openSource(SourceOptions.createDurable(directory.path()));
+        return SourceOptions.createDurable(directory.path());
     }
 
     /** After an error in the input, the next run has corrected input, which must not be mixed with these rows. */

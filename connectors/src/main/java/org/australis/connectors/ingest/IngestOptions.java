@@ -2,7 +2,6 @@ package org.australis.connectors.ingest;
 
 import java.nio.file.Path;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How input is sent.
@@ -10,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param layoutOptions overrides of the table's options that describe the input
  * @param speed event time per wall-clock time, or infinity to send as fast as the cluster acknowledges
  * @param finalBoundary the boundary that the streams reach at the end at least; {@code Timestamps.END} closes them
- * @param skipsCommittedSpans whether rows before a stream's boundary are counted and skipped, and not compared
- * @param spoolRoot where unbounded input is spooled and the spools of earlier runs are found, or null for neither
+ * @param skipsCommittedSpans whether rows of committed spans are counted and skipped, and not compared
+ * @param spoolRoot the directory of the spools and of the abandoned rows
+ * @param usesSpool whether unbounded input is spooled and the spools of earlier runs are read
  */
 public record IngestOptions(
         Map<String, String> layoutOptions,
@@ -21,7 +21,8 @@ public record IngestOptions(
         double speed,
         long finalBoundary,
         boolean skipsCommittedSpans,
-        @Nullable Path spoolRoot) {
+        Path spoolRoot,
+        boolean usesSpool) {
     /** The kind of input. */
     public enum Mode {
         /** It is read whole and sorted. */

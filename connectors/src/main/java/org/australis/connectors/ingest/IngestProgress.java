@@ -1,13 +1,20 @@
 package org.australis.connectors.ingest;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.australis.client.source.PauseHandler;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
+import org.australis.protocol.source.Hole;
 import org.jspecify.annotations.Nullable;
 
 /** Counts rows and segments, and reports them periodically from its own thread, since sending may block. Thread-safe. */
@@ -15,11 +22,20 @@ final class IngestProgress implements AutoCloseable {
     private static final long REPORT_INTERVAL_NANOS = 2 * Timestamps.SECOND;
 
     private final Consumer<String> messages;
+    private final AbandonedRowFile abandonedRows;
+    /** Messages from the client's loop, which must not wait for standard error. */
+    private final List<String> queuedMessages = new ArrayList<>();
+
+    private final Set<String> reportedMessages = new HashSet<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("ingest-progress").factory());
     private long readRowCount;
     private long skippedRowCount;
     private long sentRowCount;
+    /** The rows of sent segments that are in {@link #abandonedRows}. */
+    private long abandonedRowCount;
+
+    private String pausedStream = "";
     private long acknowledgedRowCount;
     private long unacknowledgedSegmentCount;
     private long boundary = Timestamps.BEGINNING;
@@ -28,7 +44,8 @@ final class IngestProgress implements AutoCloseable {
     private String lastReport = "";
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the timer.
-    IngestProgress(Consumer<String> messages) {
+    IngestProgress(Consumer<String> messages, AbandonedRowFile abandonedRows) {
+        this.abandonedRows = abandonedRows;
         this.messages = messages;
         timer.scheduleWithFixedDelay(
                 this::reportProgress, REPORT_INTERVAL_NANOS, REPORT_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
@@ -43,7 +60,51 @@ final class IngestProgress implements AutoCloseable {
     }
 
     synchronized String describeSkippedRows() {
-        return skippedRowCount == 0 ? "" : "; --resume skipped " + skippedRowCount + " rows of committed spans";
+        return (skippedRowCount == 0 ? "" : "; --resume skipped " + skippedRowCount + " rows of committed spans")
+                + abandonedRows.describeRows();
+    }
+
+    synchronized long getAcknowledgedRowCount() {
+        return Math.max(0, acknowledgedRowCount - abandonedRowCount);
+    }
+
+    /** {@code countsRows} is false for a source whose rows {@link #addSegment} does not count. */
+    PauseHandler createPauseHandler(boolean countsRows) {
+        return new PauseHandler() {
+            @Override
+            public void onPause(String stream) {
+                synchronized (IngestProgress.this) {
+                    pausedStream = stream;
+                }
+            }
+
+            @Override
+            public void storeAbandonedRows(Batch rows) {
+                abandonedRows.appendRows(rows);
+                synchronized (IngestProgress.this) {
+                    abandonedRowCount += countsRows ? rows.rowCount() : 0;
+                }
+            }
+        };
+    }
+
+    /** Reports, once, a span that the cluster lacks and this run cannot send. It does not block. */
+    synchronized void reportHole(Hole hole) {
+        String message = "the cluster lacks " + hole + ", as after a restore from a copy, and queries wait for it."
+                + " Ingest input that covers it with --resume, or abandon it with ALTER STREAM ... PAUSE and RESUME";
+        if (reportedMessages.add(message)) {
+            queuedMessages.add(message);
+        }
+    }
+
+    /** Writes the messages that {@link #reportHole} has queued. */
+    private void flushMessages() {
+        List<String> lines;
+        synchronized (this) {
+            lines = List.copyOf(queuedMessages);
+            queuedMessages.clear();
+        }
+        lines.forEach(messages);
     }
 
     synchronized void addSegment(int rowCount, long to, CompletableFuture<Void> acknowledgement) {
@@ -90,6 +151,7 @@ final class IngestProgress implements AutoCloseable {
     @Override
     public void close() {
         timer.shutdownNow();
+        flushMessages();
     }
 
     private synchronized void finishSegment(int rowCount, @Nullable AustralisException error) {
@@ -102,6 +164,7 @@ final class IngestProgress implements AutoCloseable {
 
     /** The message is written without the lock, so that a blocked standard error cannot stall the client's loop. */
     private void reportProgress() {
+        flushMessages();
         String report = formatReport();
         if (!report.equals(lastReport)) {
             lastReport = report;
@@ -111,10 +174,14 @@ final class IngestProgress implements AutoCloseable {
 
     private synchronized String formatReport() {
         long waitNanos = unacknowledgedSegmentCount == 0 ? 0 : System.nanoTime() - waitStartNanos;
-        return "rows read " + readRowCount + ", sent " + sentRowCount + ", acknowledged " + acknowledgedRowCount
-                + "; boundary " + Timestamps.format(boundary) + describeSkippedRows()
-                + (waitNanos < REPORT_INTERVAL_NANOS
-                        ? ""
-                        : "; no acknowledgement for " + waitNanos / Timestamps.SECOND + " s, retrying");
+        String waitCause = waitNanos < REPORT_INTERVAL_NANOS
+                ? ""
+                : "; no acknowledgement for " + waitNanos / Timestamps.SECOND + " s, retrying";
+        if (!pausedStream.isEmpty()) {
+            waitCause = "; stream '" + pausedStream + "' is paused, waiting for RESUME";
+            pausedStream = "";
+        }
+        return "rows read " + readRowCount + ", sent " + sentRowCount + ", acknowledged " + getAcknowledgedRowCount()
+                + "; boundary " + Timestamps.format(boundary) + describeSkippedRows() + waitCause;
     }
 }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The table and streams that an ingest writes to. Its calls are repeated for as long as the cluster is unavailable. */
 final class IngestTarget {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
     private final AustralisClient client;
     private final Consumer<String> messages;
@@ -120,15 +120,20 @@ final class IngestTarget {
                 streams.size() == streamsByValue.size() ? describeUnknownStream() : "is not listed in --stream");
     }
 
-    /** Returns the end of the prefix of a stream that was committed before this ingest first sent to it. */
-    long fetchCommittedFrontier(StreamDescription stream) throws InterruptedException {
+    /** Returns the status of a stream from before this ingest first sent to it. */
+    StreamStatus fetchInitialStatus(StreamDescription stream) throws InterruptedException {
         StreamStatus known = statuses.get(stream.name());
-        StreamStatus status = known != null ? known : retryCall(() -> fetchStatus(stream));
-        if (status.state().equals("paused")) {
-            throw AustralisException.invalid("stream '" + stream.name() + "' is paused; first run ALTER STREAM '"
-                    + stream.name() + "' INTO " + getTable().name() + " RESUME");
-        }
-        return Math.max(stream.start(), status.committedFrontier());
+        return known != null ? known : retryCall(() -> fetchStatus(stream));
+    }
+
+    /** Returns the last status fetched, or null if no member of the stream's partition has answered. */
+    @Nullable
+    StreamStatus findStatus(String stream) {
+        return statuses.get(stream);
+    }
+
+    void refreshStatuses() throws InterruptedException {
+        retryCall(this::fetchStatuses);
     }
 
     void loadReferenceTable(Batch rows) throws InterruptedException {
@@ -142,12 +147,16 @@ final class IngestTarget {
         return retryCall(() -> client.openSource(getTable().name(), options));
     }
 
-    private StreamStatus fetchStatus(StreamDescription stream) {
+    private Map<String, StreamStatus> fetchStatuses() {
         client.getStatus().streams().stream()
                 .filter(status -> status.table().equals(getTable().name())
                         && !status.state().equals("unknown"))
                 .forEach(status -> statuses.put(status.name(), status));
-        StreamStatus status = statuses.get(stream.name());
+        return statuses;
+    }
+
+    private StreamStatus fetchStatus(StreamDescription stream) {
+        StreamStatus status = fetchStatuses().get(stream.name());
         if (status == null) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,

@@ -2,6 +2,7 @@ package org.australis.connectors.ingest;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,19 +11,24 @@ import java.util.Objects;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts released rows into segments. A stream's first segment begins at its committed frontier, so new input continues
- * the stream, or at its first row if that is earlier, so the cluster compares repeated input with what it holds. Streams
- * of one region that have the same boundary share a segment.
+ * Cuts released rows into segments. A stream's first segment begins at its resume point, so new input continues the
+ * stream, or at its first row if that is earlier, so the cluster compares repeated input with what it holds. Streams of
+ * one region that have the same span share a segment.
  */
 final class SegmentCutter {
     private final TableDefinition table;
-    private final Map<Object, Cursor> cursorsByValue = new LinkedHashMap<>();
+    private final boolean skipsPresentSpans;
+    private final Map<Object, StreamCursor> cursorsByValue = new LinkedHashMap<>();
+    private long inputStart = Timestamps.END;
+    private long inputRowsEnd = Timestamps.BEGINNING;
+    private long inputEnd = Timestamps.END;
 
     /**
      * All rows of {@code streams} in {@code [from, to)}.
@@ -31,40 +37,37 @@ final class SegmentCutter {
      */
     record Segment(List<String> streams, long from, long to, Batch rows, boolean endsResend) {}
 
-    private record GroupKey(String region, long from) {}
+    private record GroupKey(String region, Span span) {}
 
-    private record Group(List<Cursor> cursors, IntArrayList rows) {}
+    private record Group(Span span, List<StreamCursor> cursors, IntArrayList rows) {}
 
-    private static final class Cursor {
-        final StreamDescription stream;
-        final long committedFrontier;
-        long boundary;
-
-        Cursor(StreamDescription stream, long committedFrontier) {
-            this.stream = stream;
-            this.committedFrontier = committedFrontier;
-            boundary = committedFrontier;
-        }
-    }
-
-    SegmentCutter(TableDefinition table) {
+    /** With {@code skipsPresentSpans}, no segment overlaps a span that is present at its stream's resume point. */
+    SegmentCutter(TableDefinition table, boolean skipsPresentSpans) {
         this.table = table;
+        this.skipsPresentSpans = skipsPresentSpans;
     }
 
     /** Makes a stream take part in all later segments. */
-    void addStream(StreamDescription stream, long committedFrontier) {
+    void addStream(StreamDescription stream, ResumePoint resumePoint) {
         cursorsByValue.put(
-                StreamAssigner.convertStreamName(table, stream.name()), new Cursor(stream, committedFrontier));
+                StreamAssigner.convertStreamName(table, stream.name()),
+                new StreamCursor(stream, resumePoint, skipsPresentSpans));
     }
 
-    int getStreamCount() {
-        return cursorsByValue.size();
+    Collection<StreamCursor> listCursors() {
+        return cursorsByValue.values();
     }
 
-    /** Returns the smallest committed frontier of the streams, as it was when they were added. */
-    long getCommittedFrontier() {
+    /** Returns the end of the last segment of {@code stream}, or BEGINNING. */
+    long getSentBoundary(String stream) {
+        StreamCursor cursor = cursorsByValue.get(StreamAssigner.convertStreamName(table, stream));
+        return cursor == null ? Timestamps.BEGINNING : cursor.getSentBoundary();
+    }
+
+    /** Returns the smallest boundary of the streams' resume points. */
+    long findResumeBoundary() {
         return cursorsByValue.values().stream()
-                .mapToLong(cursor -> cursor.committedFrontier)
+                .mapToLong(cursor -> cursor.resumePoint.boundary())
                 .min()
                 .orElse(Timestamps.BEGINNING);
     }
@@ -78,57 +81,67 @@ final class SegmentCutter {
                 : Values.readObject(rows.getColumn(column), row, table.schema().getType(column));
     }
 
-    /** Returns false if the stream of a row is not added. */
-    boolean hasStream(Batch rows, int row) {
-        return cursorsByValue.containsKey(readStreamValue(rows, row));
+    /** Returns the cursor of a row's stream, or null if that stream is not added. */
+    @Nullable
+    StreamCursor findCursor(Batch rows, int row) {
+        return cursorsByValue.get(readStreamValue(rows, row));
     }
 
-    /** Returns whether a row is in a span that its stream had committed when it was added. */
-    boolean isCommitted(Batch rows, int row) {
-        return rows.times()[row]
-                < Objects.requireNonNull(cursorsByValue.get(readStreamValue(rows, row))).committedFrontier;
-    }
-
-    /** Announces a row that a later segment will hold. Returns false, and does nothing, if its stream is not added. */
-    boolean announceRow(Batch rows, int row) {
-        Cursor cursor = cursorsByValue.get(readStreamValue(rows, row));
-        if (cursor != null) {
-            cursor.boundary = Math.min(cursor.boundary, rows.times()[row]);
+    /** Extends the time that the input covers by rows that were read, whether or not they are sent. */
+    void recordInput(Batch rows) {
+        for (int row = 0; row < rows.rowCount(); row++) {
+            inputStart = Math.min(inputStart, rows.times()[row]);
+            inputRowsEnd = Math.max(inputRowsEnd, rows.times()[row] + 1);
         }
-        return cursor != null;
+    }
+
+    /** Declares that the input ends after its last row, or at {@code boundary} if that is later. */
+    void endInput(long boundary) {
+        inputEnd = Math.max(boundary, inputRowsEnd);
     }
 
     /** Returns the segments that take every stream to the boundary {@code to}, given all remaining rows before it. */
     List<Segment> cutSegments(Batch rows, long to) {
         Map<GroupKey, Group> groups = new LinkedHashMap<>();
-        Map<Object, Group> groupsByValue = new HashMap<>();
+        Map<Object, List<Group>> groupsByValue = new HashMap<>();
         cursorsByValue.forEach((value, cursor) -> {
-            if (cursor.boundary < to) {
+            for (Span span : cursor.takeSpans(to, inputStart, inputEnd)) {
                 Group group = groups.computeIfAbsent(
-                        new GroupKey(cursor.stream.region(), cursor.boundary),
-                        _ -> new Group(new ArrayList<>(), new IntArrayList()));
+                        new GroupKey(cursor.stream.region(), span),
+                        _ -> new Group(span, new ArrayList<>(), new IntArrayList()));
                 group.cursors().add(cursor);
-                groupsByValue.put(value, group);
-                cursor.boundary = to;
+                groupsByValue.computeIfAbsent(value, _ -> new ArrayList<>(1)).add(group);
             }
         });
         for (int row = 0; row < rows.rowCount() && groups.size() > 1; row++) {
-            Objects.requireNonNull(groupsByValue.get(readStreamValue(rows, row)))
-                    .rows()
-                    .add(row);
+            List<Group> candidates = Objects.requireNonNull(groupsByValue.get(readStreamValue(rows, row)));
+            int index = 0;
+            while (candidates.get(index).span().to() <= rows.times()[row]) {
+                index++;
+            }
+            candidates.get(index).rows().add(row);
         }
-        List<Segment> segments = new ArrayList<>();
-        groups.forEach((key, group) -> segments.add(new Segment(
-                group.cursors().stream().map(cursor -> cursor.stream.name()).toList(),
-                key.from(),
-                to,
-                groups.size() == 1 ? rows : selectRows(rows, group.rows()),
-                group.cursors().stream()
-                        .anyMatch(cursor -> key.from() < cursor.committedFrontier && cursor.committedFrontier <= to))));
-        return segments;
+        return groups.values().stream()
+                .map(group -> createSegment(group, groups.size() == 1 ? rows : selectRows(rows, group.rows())))
+                .toList();
     }
 
-    private static Batch selectRows(Batch rows, IntArrayList indexes) {
+    static Batch selectRows(Batch rows, IntArrayList indexes) {
+        if (indexes.size() == rows.rowCount()) {
+            return rows;
+        }
         return indexes.isEmpty() ? Batch.EMPTY : rows.gather(indexes.elements(), indexes.size());
+    }
+
+    private static Segment createSegment(Group group, Batch rows) {
+        Span span = group.span();
+        return new Segment(
+                group.cursors().stream().map(cursor -> cursor.stream.name()).toList(),
+                span.from(),
+                span.to(),
+                rows,
+                group.cursors().stream()
+                        .mapToLong(cursor -> cursor.resumePoint.boundary())
+                        .anyMatch(boundary -> span.from() < boundary && boundary <= span.to()));
     }
 }

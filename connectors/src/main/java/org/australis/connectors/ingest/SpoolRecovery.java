@@ -3,34 +3,52 @@ package org.australis.connectors.ingest;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
 import org.australis.client.source.SourceJournal;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.source.Hole;
 
 /**
  * Takes over the spools that ended runs have left. A run opens only those with one of its own streams, and does so before
  * it sends to that stream, since it would otherwise declare the spooled span empty.
  */
 final class SpoolRecovery implements AutoCloseable {
-    /** {@code heldRows} has the rows of the streams that this run has not resumed. All held rows end at {@code heldEnd}. */
+    private static final int MAX_REFRESH_COUNT = 10;
+
+    /**
+     * The spool of an ended run.
+     *
+     * @param heldRows the rows of the streams that this run has not resumed
+     * @param heldEnd the end of all held rows
+     * @param unconfirmedBoundaries the acknowledged boundaries, by stream, that the cluster has not shown. The spool is
+     *     the only evidence that the span before each is not empty.
+     */
     private record OpenSpool(
             RunDirectory directory,
             Source source,
             CompletableFuture<Void> completion,
             Map<String, Batch> heldRows,
-            long heldEnd) {}
-
-    /** Where a stream continues, and the recovered rows from there on. */
-    record ResumePoint(long boundary, Batch rows) {}
+            long heldEnd,
+            Map<String, Long> unconfirmedBoundaries) {}
 
     private final IngestTarget target;
     private final IngestProgress progress;
@@ -38,6 +56,11 @@ final class SpoolRecovery implements AutoCloseable {
     private final List<RunDirectory> unopenedDirectories;
     private final List<OpenSpool> openSpools = new ArrayList<>();
     private final Map<String, Long> boundaries = new HashMap<>();
+    /** The spans of the recovered segments, by stream. The client's loop reads it too. */
+    private final Map<String, List<Span>> pendingSpans = new ConcurrentHashMap<>();
+
+    /** Once these are spent, a stale status costs only a resend of committed rows. */
+    private int remainingRefreshCount = MAX_REFRESH_COUNT;
 
     SpoolRecovery(
             IngestTarget target, List<RunDirectory> directories, IngestProgress progress, Consumer<String> messages) {
@@ -47,21 +70,75 @@ final class SpoolRecovery implements AutoCloseable {
         unopenedDirectories = new ArrayList<>(directories);
     }
 
-    ResumePoint resumeStream(String stream, long committedFrontier) throws InterruptedException {
+    /** Opens the spools of a stream, and combines them with its status. */
+    ResumePoint resumeStream(StreamDescription description) throws InterruptedException {
+        StreamStatus status = target.fetchInitialStatus(description);
+        String stream = description.name();
         for (RunDirectory directory : List.copyOf(unopenedDirectories)) {
             if (directory.hasStream(stream)) {
                 tryOpenSpool(directory);
             }
         }
-        long boundary = Math.max(committedFrontier, boundaries.getOrDefault(stream, Timestamps.BEGINNING));
+        // A member that has just restarted knows its log, but not yet how much of it is committed.
+        while (status.findLastBoundary() < Math.min(status.liveFrontier(), findAcknowledgedBoundary(stream))
+                && remainingRefreshCount-- > 0) {
+            Thread.sleep(IngestTarget.RETRY_DELAY);
+            target.refreshStatuses();
+            status = target.fetchInitialStatus(description);
+        }
+        SpanSet presentSpans = status.computeCommittedSpans();
+        pendingSpans.getOrDefault(stream, List.of()).forEach(span -> presentSpans.add(span.from(), span.to()));
+        SpanSet abandonedSpans = new SpanSet();
+        abandonedSpans.add(Timestamps.BEGINNING, description.start());
+        status.abandonedSpans().forEach(span -> abandonedSpans.add(span.from(), span.to()));
+        return new ResumePoint(
+                Math.max(status.findLastBoundary(), boundaries.getOrDefault(stream, Timestamps.BEGINNING)),
+                presentSpans,
+                abandonedSpans,
+                boundaries.containsKey(stream));
+    }
+
+    /** Returns the held rows of a resumed stream that no spooled segment has. */
+    Batch takeHeldRows(String stream) {
         List<Batch> batches = new ArrayList<>();
         for (OpenSpool spool : openSpools) {
             Batch rows = spool.heldRows().remove(stream);
             if (rows != null) {
-                batches.add(rows.slice(boundary, Timestamps.END));
+                batches.add(rows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END));
             }
         }
-        return new ResumePoint(boundary, Batch.concatenate(batches));
+        return Batch.concatenate(batches);
+    }
+
+    /** Reports the parts of {@code hole} that no recovered segment fills. Any thread may call it. */
+    void reportHole(Hole hole) {
+        collectPendingSpans(hole.stream())
+                .findGaps(hole.span().from(), hole.span().to())
+                .forEach(span -> progress.reportHole(new Hole(hole.stream(), hole.streamCount(), span)));
+    }
+
+    /** Reports the missing spans that this run has not sent. Call it once every segment is acknowledged. */
+    void reportMissingSpans(Collection<StreamCursor> cursors) throws InterruptedException {
+        if (cursors.stream().allMatch(cursor -> cursor.listMissingSpans().isEmpty())
+                && openSpools.stream()
+                        .allMatch(spool -> spool.unconfirmedBoundaries().isEmpty())) {
+            return;
+        }
+        // The first status may have come from a member that had not heard of the latest commits.
+        target.refreshStatuses();
+        openSpools.forEach(spool -> removeCommittedBoundaries(spool.unconfirmedBoundaries()));
+        Map<Span, List<String>> streamsBySpan = new LinkedHashMap<>();
+        for (StreamCursor cursor : cursors) {
+            SpanSet committedSpans = Objects.requireNonNull(target.findStatus(cursor.stream.name()))
+                    .computeCommittedSpans();
+            cursor.listMissingSpans().stream()
+                    .flatMap(span -> committedSpans.findGaps(span.from(), span.to()).stream())
+                    .forEach(span -> streamsBySpan
+                            .computeIfAbsent(span, _ -> new ArrayList<>())
+                            .add(cursor.stream.name()));
+        }
+        streamsBySpan.forEach(
+                (span, streams) -> progress.reportHole(new Hole(streams.getFirst(), streams.size(), span)));
     }
 
     /** Opens the spool of the latest ended run, and returns its streams. For input that names no stream itself. */
@@ -75,10 +152,17 @@ final class SpoolRecovery implements AutoCloseable {
         return List.of();
     }
 
-    /** Deletes the spools that are done. {@code source} has been sent all resumed rows before {@code sentTime}. */
-    void deleteFinishedSpools(Source source, long sentTime) {
+    /**
+     * Deletes the spools that are done. {@code source} has been sent all resumed rows before {@code sentTime}, and the
+     * segments that {@code cutter} has cut.
+     */
+    void deleteFinishedSpools(Source source, long sentTime, SegmentCutter cutter) {
         for (OpenSpool spool : List.copyOf(openSpools)) {
+            spool.unconfirmedBoundaries()
+                    .entrySet()
+                    .removeIf(boundary -> cutter.getSentBoundary(boundary.getKey()) >= boundary.getValue());
             if (spool.completion().state() == Future.State.SUCCESS
+                    && spool.unconfirmedBoundaries().isEmpty()
                     && spool.heldRows().isEmpty()
                     && spool.heldEnd() <= sentTime) {
                 source.sync();
@@ -101,6 +185,36 @@ final class SpoolRecovery implements AutoCloseable {
         }
     }
 
+    private Map<String, Long> findUnconfirmedBoundaries(SourceJournal.Recovery recovery) {
+        Map<String, Long> unconfirmed = new HashMap<>(recovery.boundaries());
+        unconfirmed.keySet().retainAll(Set.copyOf(target.listStreamNames()));
+        recovery.pendingSpans()
+                .forEach((stream, spans) ->
+                        unconfirmed.remove(stream, spans.getLast().to()));
+        removeCommittedBoundaries(unconfirmed);
+        return unconfirmed;
+    }
+
+    private void removeCommittedBoundaries(Map<String, Long> boundariesByStream) {
+        boundariesByStream.entrySet().removeIf(boundary -> {
+            StreamStatus status = target.findStatus(boundary.getKey());
+            return status != null && status.findLastBoundary() >= boundary.getValue();
+        });
+    }
+
+    /** Returns the end of the last span that a spool knows of and has no segment for. */
+    private long findAcknowledgedBoundary(String stream) {
+        List<Span> spans = collectPendingSpans(stream)
+                .findGaps(Timestamps.BEGINNING, boundaries.getOrDefault(stream, Timestamps.BEGINNING));
+        return spans.isEmpty() ? Timestamps.BEGINNING : spans.getLast().to();
+    }
+
+    private SpanSet collectPendingSpans(String stream) {
+        SpanSet spans = new SpanSet();
+        pendingSpans.getOrDefault(stream, List.of()).forEach(span -> spans.add(span.from(), span.to()));
+        return spans;
+    }
+
     private List<String> listStreams(RunDirectory directory) {
         return target.listStreamNames().stream().filter(directory::hasStream).toList();
     }
@@ -113,7 +227,9 @@ final class SpoolRecovery implements AutoCloseable {
         }
         Source source;
         try {
-            source = target.openSource(SourceOptions.createDurable(directory.path()));
+            source = target.openSource(SourceOptions.createDurable(directory.path())
+                    .withPauseHandler(progress.createPauseHandler(false))
+                    .withHoleListener(_ -> {}));
         } catch (AustralisException exception) {
             if (exception.code() != AustralisException.Code.CONFLICT) {
                 throw exception;
@@ -122,6 +238,12 @@ final class SpoolRecovery implements AutoCloseable {
         }
         SourceJournal.Recovery recovery = source.getRecovery();
         recovery.boundaries().forEach((stream, boundary) -> boundaries.merge(stream, boundary, Math::max));
+        recovery.pendingSpans()
+                .forEach((stream, spans) -> pendingSpans.merge(
+                        stream,
+                        spans,
+                        (first, second) ->
+                                Stream.concat(first.stream(), second.stream()).toList()));
         Map<String, Batch> heldRows = target.getTable().streamColumn() >= 0
                 ? target.groupByStream(recovery.heldRows())
                 : new HashMap<>(Map.of(listStreams(directory).getFirst(), recovery.heldRows()));
@@ -134,7 +256,8 @@ final class SpoolRecovery implements AutoCloseable {
                 .max()
                 .orElse(Timestamps.BEGINNING);
         CompletableFuture<Void> completion = source.getRecoveryCompletion();
-        openSpools.add(new OpenSpool(directory, source, completion, heldRows, heldEnd));
+        openSpools.add(
+                new OpenSpool(directory, source, completion, heldRows, heldEnd, findUnconfirmedBoundaries(recovery)));
         progress.addSegment(0, Timestamps.BEGINNING, completion);
         messages.accept("recovered " + recovery.segmentCount() + " unacknowledged segments and " + allRows.rowCount()
                 + " unsent rows from " + directory.path());

@@ -1,13 +1,16 @@
 package org.australis.connectors.ingest;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.australis.client.Source;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.RowSorter;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,7 @@ final class StreamPump {
     private final IngestProgress progress;
     private final SpoolRecovery recovery;
     private final @Nullable RunDirectory directory;
+    private final AbandonedRowFile abandonedRows;
     private final List<String> unlistedStreams = new ArrayList<>();
     private final RepeatedRowFilter repeatedRowFilter = new RepeatedRowFilter();
     private final AcknowledgedBoundary acknowledged = new AcknowledgedBoundary();
@@ -38,30 +42,39 @@ final class StreamPump {
             Source source,
             IngestProgress progress,
             SpoolRecovery recovery,
-            @Nullable RunDirectory directory) {
+            @Nullable RunDirectory directory,
+            AbandonedRowFile abandonedRows) {
+        this.abandonedRows = abandonedRows;
         this.recovery = recovery;
         this.directory = directory;
         this.target = target;
         this.options = options;
         this.source = source;
         this.progress = progress;
-        cutter = new SegmentCutter(target.getTable());
+        cutter = new SegmentCutter(target.getTable(), options.skipsCommittedSpans());
     }
 
     void addStream(StreamDescription stream) throws InterruptedException {
-        SpoolRecovery.ResumePoint point = recovery.resumeStream(stream.name(), target.fetchCommittedFrontier(stream));
-        cutter.addStream(stream, point.boundary());
-        sorter.addRows(point.rows());
-        repeatedRowFilter.addRecoveredRows(point.rows());
+        ResumePoint point = recovery.resumeStream(stream);
+        cutter.addStream(stream, point);
+        Batch heldRows = recovery.takeHeldRows(stream.name());
+        Batch newRows = heldRows.slice(point.boundary(), Timestamps.END);
+        sorter.addRows(newRows);
+        repeatedRowFilter.addRecoveredRows(newRows);
+        for (Span span : point.abandonedSpans().toList()) {
+            Batch rows = heldRows.slice(span.from(), span.to());
+            abandonedRows.appendRows(rows);
+            repeatedRowFilter.addRecoveredRows(rows);
+        }
         unlistedStreams.add(stream.name());
     }
 
     int getStreamCount() {
-        return cutter.getStreamCount();
+        return cutter.listCursors().size();
     }
 
-    /** Sends the whole input, and returns the number of rows once all are acknowledged. */
-    long sendInput(RowFeed feed, RejectionLog rejections) throws InterruptedException {
+    /** Sends the whole input, and returns once all rows are acknowledged. */
+    void sendInput(RowFeed feed, RejectionLog rejections) throws InterruptedException {
         long sendDeadlineNanos = System.nanoTime();
         long heldBytesAfterSend = 0;
         while (!feed.hasEnded() || sentBoundary < findCompleteTime(feed)) {
@@ -79,7 +92,7 @@ final class StreamPump {
                 addRows(feed.pollRows(timeoutNanos, rejections::addRejection));
             }
         }
-        if (cutter.getStreamCount() == 0 && options.isUnbounded()) {
+        if (getStreamCount() == 0 && options.isUnbounded()) {
             for (StreamDescription stream : target.selectStreams(recovery.openLatestSpool())) {
                 addStream(stream);
             }
@@ -93,35 +106,51 @@ final class StreamPump {
         progress.waitForAcknowledgements();
         feed.recordAcknowledgement(acknowledged.findBoundary());
         feed.finishInput();
-        recovery.deleteFinishedSpools(source, Timestamps.END);
-        return sorter.getAddedRowCount();
+        recovery.reportMissingSpans(cutter.listCursors());
+        recovery.deleteFinishedSpools(source, Timestamps.END, cutter);
     }
 
+    /** Once the feed has ended, this includes the recovered rows, which may lie after a span that the input lacks. */
     private long findCompleteTime(RowFeed feed) {
-        return Math.max(feed.getBoundary(), feed.hasEnded() ? sorter.getRowsEnd() : Timestamps.BEGINNING);
+        if (!feed.hasEnded()) {
+            return feed.getBoundary();
+        }
+        cutter.endInput(Math.max(feed.getBoundary(), options.finalBoundary()));
+        return Math.max(feed.getBoundary(), sorter.getRowsEnd());
     }
 
-    private Batch skipCommittedRows(Batch rows) throws InterruptedException {
-        int[] newRows = new int[rows.rowCount()];
-        int newRowCount = 0;
+    private StreamCursor getCursor(Batch rows, int row) throws InterruptedException {
+        StreamCursor cursor = cutter.findCursor(rows, row);
+        if (cursor != null) {
+            return cursor;
+        }
+        addStream(target.getStream(cutter.readStreamValue(rows, row)));
+        return Objects.requireNonNull(cutter.findCursor(rows, row));
+    }
+
+    /** Returns the rows that are in no present span. Of the others, those of abandoned spans go to their file. */
+    private Batch skipPresentRows(Batch rows) throws InterruptedException {
+        IntArrayList newIndexes = new IntArrayList();
+        IntArrayList abandonedIndexes = new IntArrayList();
         for (int row = 0; row < rows.rowCount(); row++) {
-            if (!cutter.hasStream(rows, row)) {
-                addStream(target.getStream(cutter.readStreamValue(rows, row)));
-            }
-            if (!cutter.isCommitted(rows, row)) {
-                newRows[newRowCount++] = row;
+            ResumePoint point = getCursor(rows, row).resumePoint;
+            if (point.isAbandoned(rows.times()[row])) {
+                abandonedIndexes.add(row);
+            } else if (!point.isPresent(rows.times()[row])) {
+                newIndexes.add(row);
             }
         }
-        progress.addSkippedRows(rows.rowCount() - newRowCount);
-        return newRowCount == rows.rowCount() ? rows : rows.gather(newRows, newRowCount);
+        abandonedRows.appendRows(
+                repeatedRowFilter.removeRepeatedRows(SegmentCutter.selectRows(rows, abandonedIndexes)));
+        progress.addSkippedRows(rows.rowCount() - newIndexes.size() - abandonedIndexes.size());
+        return SegmentCutter.selectRows(rows, newIndexes);
     }
 
     private void addRows(Batch readRows) throws InterruptedException {
-        Batch rows = options.skipsCommittedSpans() ? skipCommittedRows(readRows) : readRows;
+        cutter.recordInput(readRows);
+        Batch rows = options.skipsCommittedSpans() ? skipPresentRows(readRows) : readRows;
         for (int row = 0; row < rows.rowCount(); row++) {
-            while (!cutter.announceRow(rows, row)) {
-                addStream(target.getStream(cutter.readStreamValue(rows, row)));
-            }
+            getCursor(rows, row).announceRow(rows.times()[row]);
         }
         Batch newRows = repeatedRowFilter.removeRepeatedRows(rows);
         if (!newRows.isEmpty()) {
@@ -151,7 +180,7 @@ final class StreamPump {
             if (completeTime <= sorter.getNextTime()) {
                 return Timestamps.END;
             }
-            paceStartTime = Math.max(sorter.getNextTime(), cutter.getCommittedFrontier());
+            paceStartTime = Math.max(sorter.getNextTime(), cutter.findResumeBoundary());
             paceStartNanos = System.nanoTime();
         }
         return Timestamps.add(paceStartTime, (long) ((System.nanoTime() - paceStartNanos) * options.speed()));
@@ -164,7 +193,7 @@ final class StreamPump {
             sendSegments(release.rows(), release.to());
         }
         source.releaseHeldRows(sorter.getNextTime());
-        recovery.deleteFinishedSpools(source, sorter.getNextTime());
+        recovery.deleteFinishedSpools(source, sorter.getNextTime(), cutter);
     }
 
     /** Nothing new is committed for a stream until the cluster has confirmed that the repeated input is identical. */
@@ -176,7 +205,7 @@ final class StreamPump {
                 progress.waitForAcknowledgements();
             }
             progress.requireNoFailure();
-            acknowledgements.add(source.send(segment.streams(), segment.from(), to, segment.rows()));
+            acknowledgements.add(source.send(segment.streams(), segment.from(), segment.to(), segment.rows()));
             progress.addSegment(segment.rows().rowCount(), to, acknowledgements.getLast());
             if (segment.endsResend()) {
                 progress.waitForAcknowledgements();

@@ -5,25 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.junit.jupiter.api.Test;
 
 class SegmentCutterTest {
-    private final SegmentCutter cutter = new SegmentCutter(new TableDefinition(
-            "t",
-            Schema.of(new Field("ts", DataType.TIMESTAMP), new Field("id", DataType.INT)),
-            false,
-            0,
-            1,
-            -1,
-            Map.of()));
+    private final SegmentCutter cutter = new SegmentCutter(
+            new TableDefinition(
+                    "t",
+                    Schema.of(new Field("ts", DataType.TIMESTAMP), new Field("id", DataType.INT)),
+                    false,
+                    0,
+                    1,
+                    -1,
+                    Map.of()),
+            false);
 
     @Test
     void newInputContinuesEachStreamAndSharesSegmentsWithinARegion() {
@@ -46,14 +50,18 @@ class SegmentCutterTest {
     }
 
     private void addStream(String name, String region, long committedFrontier) {
-        cutter.addStream(new StreamDescription(name, "", region, 0), committedFrontier);
+        SpanSet presentSpans = new SpanSet();
+        presentSpans.add(Timestamps.BEGINNING, committedFrontier);
+        cutter.addStream(
+                new StreamDescription(name, "", region, 0),
+                new ResumePoint(committedFrontier, presentSpans, new SpanSet(), false));
     }
 
     private List<String> cutRows(long to, long[] times, int... streams) {
         Batch rows = new Batch(
                 times.length, times, new Column[] {new Column.Longs(times, null), new Column.Ints(streams, null)});
         for (int row = 0; row < times.length; row++) {
-            assertThat(cutter.announceRow(rows, row)).isTrue();
+            Objects.requireNonNull(cutter.findCursor(rows, row)).announceRow(times[row]);
         }
         return cutter.cutSegments(rows, to).stream()
                 .map(segment -> segment.streams() + " " + segment.from() + "-" + segment.to() + " "

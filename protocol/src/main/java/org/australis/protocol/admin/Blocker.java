@@ -18,6 +18,8 @@ public record Blocker(MissingInput input, Cause cause, String detail) {
         DISK,
         /** Every replica of a fragment has stopped with an error. */
         QUERY_FAILED,
+        /** The ingest log lacks a span before later ones, and no source is sending it. */
+        HOLE,
         /** No fault remains: a backlog is being processed, or a replica set is changing. */
         RECOVERY,
         /** The site's time is ahead of the cluster's clock. */

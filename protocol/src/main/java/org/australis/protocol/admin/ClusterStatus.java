@@ -3,6 +3,8 @@ package org.australis.protocol.admin;
 import java.util.Comparator;
 import java.util.List;
 import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +47,12 @@ public record ClusterStatus(
             String catalogProblem) {}
 
     /**
-     * A stream. {@code state} is active, paused, closed or unknown. A pause or close abandons its holes.
+     * A stream.
      *
+     * @param state active, paused, closed or unknown
+     * @param abandonedSpans the spans of pauses, and the holes that a pause or close has filled
+     * @param laterSpans the committed spans after {@code committedFrontier}, each of which follows a hole
+     * @param holeIdleNanos for how long the member has received nothing for the first hole; 0 without a hole
      * @param clockTime the wall clock of its ingest members
      * @param refusedTime the time of its last segment if that exceeded {@code max_clock_skew}, or else BEGINNING
      */
@@ -59,9 +65,31 @@ public record ClusterStatus(
             long committedFrontier,
             long liveFrontier,
             List<Span> abandonedSpans,
-            boolean sourceConnected,
-            long clockTime,
-            long refusedTime) {}
+            List<Span> laterSpans,
+            long holeIdleNanos,
+            boolean sourceConnected, long clockTime, long refusedTime) {
+        /** Returns the end of the last committed span. */
+        public long findLastBoundary() {
+            return laterSpans.isEmpty()
+                    ? committedFrontier
+                    : laterSpans.getLast().to();
+        }
+
+        /** Returns the committed spans, and the time before the stream's start. */
+        public SpanSet computeCommittedSpans() {
+            SpanSet spans = new SpanSet();
+            spans.add(Timestamps.BEGINNING, committedFrontier);
+            laterSpans.forEach(span -> spans.add(span.from(), span.to()));
+            return spans;
+        }
+
+        /** Returns the uncommitted spans before the last committed one. */
+        public List<Span> listHoles() {
+            return laterSpans.isEmpty()
+                    ? List.of()
+                    : computeCommittedSpans().findGaps(committedFrontier, findLastBoundary());
+        }
+    }
 
     /** A query. The state, frontiers and missing input are those of its most advanced output replica. */
     public record QueryStatus(

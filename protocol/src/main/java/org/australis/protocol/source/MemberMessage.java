@@ -1,5 +1,6 @@
 package org.australis.protocol.source;
 
+import java.util.BitSet;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
@@ -32,7 +33,8 @@ public sealed interface MemberMessage {
                         reader.readBoolean()
                                 ? new AustralisException(
                                         reader.readEnum(AustralisException.Code.values()), reader.readString())
-                                : null);
+                                : null,
+                        Details.read(reader));
             case COMMIT -> new Commit(LogOutline.read(reader));
         };
     }
@@ -62,7 +64,12 @@ public sealed interface MemberMessage {
     record Receipt(
             long segmentId,
             @Nullable LogPosition position,
-            @Nullable AustralisException refusal) implements MemberMessage {
+            @Nullable AustralisException refusal,
+            Details details) implements MemberMessage {
+        public Receipt(long segmentId, @Nullable LogPosition position, @Nullable AustralisException refusal) {
+            this(segmentId, position, refusal, Details.NONE);
+        }
+
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.RECEIPT);
@@ -75,6 +82,37 @@ public sealed interface MemberMessage {
             if (refusal != null) {
                 writer.writeEnum(refusal.code());
                 writer.writeString(String.valueOf(refusal.getMessage()));
+            }
+            details.write(writer);
+        }
+    }
+
+    /**
+     * What a primary adds to a receipt.
+     *
+     * @param pausedStream a paused stream because of which the segment must be sent again, or empty
+     * @param abandonedRows the indexes of the segment's rows that were not logged, because their span is abandoned
+     * @param hole the first hole that precedes the segment in the log
+     */
+    record Details(
+            String pausedStream,
+            BitSet abandonedRows,
+            @Nullable Hole hole) {
+        public static final Details NONE = new Details("", new BitSet(), null);
+
+        static Details read(WireReader reader) {
+            return new Details(
+                    reader.readString(),
+                    BitSet.valueOf(reader.readBytes()),
+                    reader.readBoolean() ? Hole.read(reader) : null);
+        }
+
+        void write(WireWriter writer) {
+            writer.writeString(pausedStream);
+            writer.writeBytes(abandonedRows.toByteArray());
+            writer.writeBoolean(hole != null);
+            if (hole != null) {
+                hole.write(writer);
             }
         }
     }

@@ -31,7 +31,7 @@ public sealed interface SourceMessage {
                         reader.readLong(),
                         reader.readLong(),
                         reader.readLong(),
-                        reader.readBytes());
+                        reader.readBytes(), reader.readBoolean());
             case HEARTBEAT ->
                 new Heartbeat(reader.readList(WireReader::readString), reader.readBoolean(), reader.readLong());
         };
@@ -57,8 +57,11 @@ public sealed interface SourceMessage {
      *
      * @param originNanos when the segment was first sent, on the source's monotonic clock, or {@link #NO_ORIGIN}
      * @param rows in the form of {@code BatchCodec}
+     * @param toleratesPause whether the primary defers new spans of a paused stream and omits the rows of abandoned
+     *     spans, instead of refusing the segment
      */
-    record Segment(long id, List<String> streams, long from, long to, long originNanos, byte[] rows)
+    record Segment(
+            long id, List<String> streams, long from, long to, long originNanos, byte[] rows, boolean toleratesPause)
             implements SourceMessage {
         @Override
         public void write(WireWriter writer) {
@@ -69,6 +72,7 @@ public sealed interface SourceMessage {
             writer.writeLong(to);
             writer.writeLong(originNanos);
             writer.writeBytes(rows);
+            writer.writeBoolean(toleratesPause);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
+import org.australis.client.SourceOptions;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
@@ -73,7 +74,8 @@ final class TableHandler {
             if (source != null && source.getDefinition().equals(definition)) {
                 return source;
             }
-            Source newSource = client.openSource(name, Long.MAX_VALUE);
+            Source newSource =
+                    client.openSource(name, new SourceOptions(Long.MAX_VALUE, null).withHoleListener(_ -> {}));
             if (source != null) {
                 source.close();
             }

@@ -128,7 +128,8 @@ class ClusterFuzzTest {
                                     index == 0 ? BEGINNING : index * SECOND,
                                     (index + 1) * SECOND,
                                     endpoint.monotonicNanos(),
-                                    BatchCodec.encode(rows.takeRows()))::write));
+                                    BatchCodec.encode(rows.takeRows()),
+                                    index % 2 == 1)::write));
             for (QueryEntry query : cluster.getCatalog().list(QueryEntry.KIND)) {
                 FeedId feed = new FeedId.Stage(query.id(), query.stages().size() - 1, 0, 0);
                 long now = simulation.getEventTime();

@@ -171,9 +171,15 @@ public final class SourceGateway {
         member.recordSourceActivity(streams);
         Primary primary = member.getPrimary();
         if (primary != null) {
-            AustralisException refusal = sequencer.admit(primary, segment, originNanos);
+            SegmentSelection selection = SegmentSelection.selectPart(store, segment, message.toleratesPause());
+            SegmentRows part = selection.segment();
+            AustralisException refusal = part == null ? null : sequencer.admit(primary, part, originNanos);
+            if (refusal == null && selection.isDeferred()) {
+                return new MemberMessage.Receipt(message.id(), null, null, selection.details());
+            }
             if (refusal == null || refusal.code() != AustralisException.Code.UNAVAILABLE) {
-                return new MemberMessage.Receipt(message.id(), store.getLogged().getLastPosition(), refusal);
+                return new MemberMessage.Receipt(
+                        message.id(), store.getLogged().getLastPosition(), refusal, selection.details());
             }
         }
         if (isLive) {

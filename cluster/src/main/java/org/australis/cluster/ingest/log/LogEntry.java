@@ -45,7 +45,7 @@ public sealed interface LogEntry {
     /**
      * All rows of some streams in {@code [from, to)}. No two segments of a log overlap for any stream.
      *
-     * @param abandoned whether the segment fills a hole for an operator's pause or close
+     * @param abandoned whether the segment covers a pause, or fills a hole for an operator's pause or close
      * @param firstRowTime the smallest row time, or {@code Timestamps.END} if there are no rows
      * @param rowsEnd the largest row time plus 1, or {@code Timestamps.BEGINNING} if there are no rows
      * @param digest the value of {@code RowHash.computeDigest}

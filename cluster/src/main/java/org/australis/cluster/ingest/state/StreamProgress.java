@@ -51,7 +51,7 @@ public final class StreamProgress {
         return coverage;
     }
 
-    /** Returns the holes that an operator's pause or close has filled. */
+    /** Returns the spans of pauses, and the holes that an operator's pause or close has filled. */
     public SpanSet getAbandonedSpans() {
         return abandonedSpans;
     }

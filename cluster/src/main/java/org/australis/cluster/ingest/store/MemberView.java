@@ -159,6 +159,12 @@ public final class MemberView implements PartitionView {
         }
     }
 
+    /** Returns for how long a stream has had a hole whose start has not advanced, or 0 if it has no hole. */
+    public long getHoleIdleNanos(int streamIndex) {
+        MemberStream stream = streams.get(streamIndex);
+        return stream.hasHole() ? clock.monotonicNanos() - stream.holeProgressNanos : 0;
+    }
+
     /** Removes all listeners and tells them to start again. */
     public void resetListeners() {
         frontiers.clear();
@@ -199,8 +205,9 @@ public final class MemberView implements PartitionView {
             readResults.removeIf(span -> segment.mayHaveRowsIn(span.from(), span.to()));
             stepEnds.keySet().removeIf(step -> segment.mayHaveRowsIn(step.from(), step.limit()));
         }
+        long now = clock.monotonicNanos();
         for (StreamSpan part : parts) {
-            part.streams().stream().forEach(index -> streams.get(index).received.add(part.from(), part.to()));
+            part.streams().stream().forEach(index -> streams.get(index).addSpan(part.from(), part.to(), now));
         }
         frontiers.clear();
         if (originNanos != NO_ORIGIN) {
@@ -249,12 +256,24 @@ public final class MemberView implements PartitionView {
         private final Coverage received;
 
         private long activityExpiryNanos = Long.MIN_VALUE;
+        private long holeProgressNanos = clock.monotonicNanos();
 
         MemberStream(int index, StreamProgress logged) {
             this.index = index;
             definition = logged.getDefinition();
             received = new Coverage(definition.start());
             logged.getCoverage().listSpans().forEach(span -> received.add(span.from(), span.to()));
+        }
+
+        void addSpan(long from, long to, long nowNanos) {
+            if (!hasHole() || from <= received.getFrontier()) {
+                holeProgressNanos = nowNanos;
+            }
+            received.add(from, to);
+        }
+
+        boolean hasHole() {
+            return received.getFrontier() < received.getLastBoundary();
         }
 
         @Override

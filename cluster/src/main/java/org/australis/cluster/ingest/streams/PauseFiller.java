@@ -27,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the primary, logs empty segments for paused streams, so that queries do not wait for them. A paused stream follows
+ * On the primary, logs empty, abandoned spans for paused streams, so that queries do not wait for them. A paused stream follows
  * the median of the active ones: a few that are down do not hold it back, and a few with a fast clock do not make it
  * refuse rows after it is resumed.
  */
@@ -52,9 +52,9 @@ public final class PauseFiller {
         return state.findStreams(StreamState.ACTIVE).isEmpty() ? null : SiteTimes.computeActive(state, clockTime);
     }
 
-    static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time) {
+    static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time, boolean abandoned) {
         for (StreamSpan gap : logged.findGaps(streams, Timestamps.BEGINNING, time)) {
-            primary.append(LogEntry.Segment.createEmpty(gap.streams(), gap.from(), gap.to(), false));
+            primary.append(LogEntry.Segment.createEmpty(gap.streams(), gap.from(), gap.to(), abandoned));
         }
     }
 
@@ -65,7 +65,7 @@ public final class PauseFiller {
             remoteDescriptions.clear();
             return;
         }
-        fillStreams(primary, logged, pausedStreams, findFillTime(logged));
+        fillStreams(primary, logged, pausedStreams, findFillTime(logged), true);
     }
 
     private long findFillTime(PartitionState logged) {

@@ -59,7 +59,9 @@ public final class StreamCoordinator {
                     stream.getCoverage().getFrontier(),
                     store.getView().getStreams().get(index).getLiveFrontier(),
                     stream.getAbandonedSpans().toList(),
-                    isSourceConnected.test(index),
+                    stream.getCoverage().intersect(stream.getCoverage().getFrontier(), Timestamps.END),
+                    store.getView().getHoleIdleNanos(index),
+                                        isSourceConnected.test(index),
                     clockTime,
                     getRefusedTime.applyAsLong(index)));
         }
@@ -137,7 +139,7 @@ public final class StreamCoordinator {
 
     static void closeStreams(Primary primary, PartitionState logged, BitSet streams) {
         abandonHoles(primary, logged, streams);
-        PauseFiller.fillStreams(primary, logged, streams, Timestamps.END);
+        PauseFiller.fillStreams(primary, logged, streams, Timestamps.END, false);
     }
 
     private static void abandonHoles(Primary primary, PartitionState logged, BitSet streams) {

@@ -1,0 +1,145 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.australis.client.AustralisClient;
+import org.australis.client.StreamWriter;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.runtime.Directories;
+import org.australis.server.NodeServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Sources after the cluster is restored from a copy that lacks acknowledged rows. */
+@Timeout(120)
+class RestoredClusterTest extends SingleNodeFixture {
+    private static final String NODE = "r01-n01";
+    private static final String HOLE = "[" + formatTime(2) + ", " + formatTime(5) + ") of stream '1'";
+
+    @TempDir
+    Path copy;
+
+    @Test
+    void resumeSendsAgainWhatOnlyTheSpoolCallsCommitted() throws Exception {
+        Path file = ingestAndRestore("replayed");
+        appendText(file, formatTime(6) + ",1,60\n");
+        assertThat(runCommand("ingest", "replayed", file, "--marker=#end", "--resume", "--all-streams", "--close")
+                        .assertSuccess()
+                        .errors())
+                .contains("skipped 1 rows")
+                .doesNotContain("lacks");
+        assertThat(readRecord("replayed")).isEqualTo("1,11,10 1,11,30 1,11,40 1,11,60");
+        assertThat(directory.resolve("spool").resolve("replayed")).isEmptyDirectory();
+    }
+
+    @Test
+    void aSpanThatTheInputLacksIsNamedAndStaysOpenUntilItIsSentOrAbandoned() throws Exception {
+        ingestAndRestore("continued");
+        assertThat(runWithInput("", "ingest", "continued").assertSuccess().errors())
+                .contains("lacks " + HOLE);
+        assertThat(runWithInput(formatRows("6,1,60"), "ingest", "continued", "--all-streams")
+                        .assertSuccess()
+                        .errors())
+                .contains("lacks " + HOLE + " and of 1 other streams");
+        assertThat(runWithInput(formatRows("7,1,70"), "ingest", "continued", "--all-streams", "--close")
+                        .assertSuccess()
+                        .errors())
+                .contains("lacks " + HOLE);
+        while (!runCommand("status", "continued_rows", "--json").output().contains("\"cause\":\"hole\"")) {
+            Thread.sleep(200);
+        }
+        assertThat(runCommand("status", "continued_rows").output()).contains("no source is sending " + HOLE);
+
+        runCommand("ingest", "continued", writeFile("1,1,10", "3,1,30"), "--resume")
+                .assertSuccess();
+        runCommand("sql", "-e", "ALTER SITE '11' INTO continued PAUSE; ALTER SITE '12' INTO continued PAUSE")
+                .assertSuccess();
+        assertThat(readRecord("continued")).isEqualTo("1,11,10 1,11,30 1,11,60 1,11,70");
+    }
+
+    /** The restarts give the source a later term than the restored cluster will have. */
+    @Test
+    void runningSourcesAreAcknowledgedAgainAndTheAgentNamesTheHole() throws Exception {
+        createTable("running", 1, 2);
+        Path file = Files.writeString(directory.resolve("running.csv"), formatRows("1,1,10") + formatMarker(2));
+        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01");
+                CommandProcess ingest = startCommand("ingest", "running", file, "--follow", "--marker=#end")) {
+            StreamWriter writer = client.openSource("running").openStream("2");
+            sendBoundary(writer, 2);
+            assertThat(readRecordUntil("running", 2)).isEqualTo("1,11,10");
+            restartNode(this::saveCopy);
+            sendBoundary(writer, 3);
+            restartNode(() -> {});
+            sendBoundary(writer, 4);
+            restartNode(() -> {});
+            appendText(file, formatMarker(5));
+            sendBoundary(writer, 5);
+            readRecordUntil("running", 5);
+            restartNode(this::restoreCopy);
+            sendBoundary(writer, 6);
+            for (int second = 6; !ingest.readOutput().contains("lacks " + HOLE); second++) {
+                appendText(file, formatMarker(second));
+                ingest.requireNoFailure();
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private interface FileAction {
+        void run() throws IOException;
+    }
+
+    /** Returns a followed file whose span from second 2 to 5 the spool of a killed agent calls acknowledged. */
+    private Path ingestAndRestore(String table) throws Exception {
+        createTable(table, 1, 2);
+        Path file = Files.writeString(directory.resolve(table + ".csv"), formatRows("1,1,10") + formatMarker(2));
+        try (CommandProcess ingest =
+                startCommand("ingest", table, file, "--follow", "--marker=#end", "--all-streams")) {
+            readRecordUntil(table, 2);
+            restartNode(this::saveCopy);
+            appendText(file, formatTime(3) + ",1,30\n" + formatTime(4) + ",1,40\n" + formatMarker(5));
+            ingest.waitForOutput("acknowledged 3; boundary " + formatTime(5));
+        }
+        restartNode(this::restoreCopy);
+        return file;
+    }
+
+    private static void sendBoundary(StreamWriter writer, int second) throws Exception {
+        writer.sendBoundary(Instant.parse(formatTime(second))).get(60, TimeUnit.SECONDS);
+    }
+
+    private static void restartNode(FileAction action) throws IOException {
+        node.close();
+        action.run();
+        node = NodeServer.start(new ClusterDirectory(directory), NODE);
+    }
+
+    private void saveCopy() throws IOException {
+        copyDirectory(new ClusterDirectory(directory).getDataDirectory(NODE), copy.resolve(NODE));
+    }
+
+    private void restoreCopy() throws IOException {
+        Path dataDirectory = new ClusterDirectory(directory).getDataDirectory(NODE);
+        Directories.deleteRecursively(dataDirectory);
+        copyDirectory(copy.resolve(NODE), dataDirectory);
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+
+    private static String formatMarker(int second) {
+        return "#end " + formatTime(second) + "\n";
+    }
+}

@@ -1,0 +1,30 @@
+package org.australis.connectors.ingest;
+
+import java.util.List;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+
+/**
+ * What exists of a stream when a run begins to send to it. Only the cluster says what is committed: a spool adds its
+ * pending segments, and the boundary at which its producer continues.
+ *
+ * @param boundary the end of the last span that is committed or that a spool knows of
+ * @param presentSpans the committed spans and those of spooled segments
+ * @param abandonedSpans the present spans in which the record can have no row
+ * @param hasSpool whether a spool knows the stream, so that each missing span was once sent and may have had rows
+ */
+record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, boolean hasSpool) {
+    /** Returns the spans before {@link #boundary} that only the input can supply. */
+    List<Span> listMissingSpans() {
+        return presentSpans.findGaps(Timestamps.BEGINNING, boundary);
+    }
+
+    boolean isPresent(long time) {
+        return presentSpans.contains(time, time + 1);
+    }
+
+    boolean isAbandoned(long time) {
+        return abandonedSpans.contains(time, time + 1);
+    }
+}

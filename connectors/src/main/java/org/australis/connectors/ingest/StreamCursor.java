@@ -1,0 +1,72 @@
+package org.australis.connectors.ingest;
+
+import java.util.List;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+
+/**
+ * Selects the spans that a run sends for one stream. A span that an earlier run has sent and the cluster lacks is sent
+ * again only as far as the input covers it, so that it is never declared empty.
+ */
+final class StreamCursor {
+    final StreamDescription stream;
+    final ResumePoint resumePoint;
+    /** The spans that are not sent, although the input passes them. */
+    private final SpanSet excludedSpans = new SpanSet();
+    /** The missing spans of {@link #resumePoint} that have not been sent. */
+    private final SpanSet missingSpans = new SpanSet();
+
+    private long boundary;
+    private long sentBoundary = Timestamps.BEGINNING;
+
+    StreamCursor(StreamDescription stream, ResumePoint resumePoint, boolean skipsPresentSpans) {
+        this.stream = stream;
+        this.resumePoint = resumePoint;
+        boundary = resumePoint.boundary();
+        resumePoint.listMissingSpans().forEach(span -> missingSpans.add(span.from(), span.to()));
+        if (skipsPresentSpans) {
+            resumePoint.presentSpans().toList().forEach(span -> excludedSpans.add(span.from(), span.to()));
+        }
+    }
+
+    /** Returns the end of the last span that {@link #takeSpans} has returned. */
+    long getSentBoundary() {
+        return sentBoundary;
+    }
+
+    List<Span> listMissingSpans() {
+        return missingSpans.toList();
+    }
+
+    void announceRow(long time) {
+        boundary = Math.min(boundary, time);
+    }
+
+    /** Returns the spans that take the stream to {@code to}, for input that covers {@code [inputStart, inputEnd)}. */
+    List<Span> takeSpans(long to, long inputStart, long inputEnd) {
+        if (!missingSpans.isEmpty() && inputStart < to) {
+            rewindToMissingSpan(inputStart);
+        }
+        if (!missingSpans.isEmpty() && resumePoint.hasSpool()) {
+            missingSpans.intersect(inputEnd, Timestamps.END).forEach(span -> excludedSpans.add(span.from(), span.to()));
+        }
+        List<Span> spans = excludedSpans.findGaps(boundary, to);
+        boundary = Math.max(boundary, to);
+        for (Span span : spans) {
+            missingSpans.remove(span.from(), span.to());
+            sentBoundary = span.to();
+        }
+        return spans;
+    }
+
+    /** Without a spool, input that begins inside a hole continues the span before the hole, so the gap is empty. */
+    private void rewindToMissingSpan(long inputStart) {
+        missingSpans.toList().stream()
+                .filter(span -> span.to() > inputStart)
+                .findFirst()
+                .ifPresent(
+                        span -> announceRow(resumePoint.hasSpool() ? Math.max(span.from(), inputStart) : span.from()));
+    }
+}
