@@ -104,6 +104,25 @@ class HttpApiTest {
     }
 
     @Test
+    void segmentsOfOneSpanKeepTheirOwnStreamsAndErrorPositions() throws Exception {
+        createTableAndQuery("g");
+        post("/v1/sql", "CREATE STREAM '8' INTO g WITH (region = 'r01')");
+        String body = """
+                {"segments": [
+                  {"stream": "7", "from": null, "to": null, "rows": [{"ts": "2027-01-01T00:00:00Z", "snr": 17}]},
+                  {"stream": "7", "from": null, "to": null, "rows": [{"ts": "2027-01-01T00:00:00Z", "snr": 17}]},
+                  {"stream": "8", "from": null, "to": null, "rows": [{"ts": "2027-01-01T00:00:00Z", "snr": 18}]}]}""";
+        HttpResponse<String> foreignRow = post("/v1/tables/g/segments", body.replace("18}", "18, \"stream_id\": 7}"));
+        assertThat(foreignRow.body()).contains("segments[2]: ", "not a stream of the segment");
+        assertThat(post("/v1/tables/g/segments", body).body()).isEqualTo("{\"segment_count\":3,\"row_count\":3}");
+        assertThat(post("/v1/tables/g/segments", body.replace("18}", "19}")).body())
+                .contains("conflict", "segments[2]: ");
+        assertThat(listStableValues(parseLines(
+                        send(createRequest("n1", "/v1/queries/g_bright/events")).body())))
+                .containsExactly("{\"stream_id\":7,\"snr\":17.0}", "{\"stream_id\":8,\"snr\":18.0}");
+    }
+
+    @Test
     void aSilentQuerySendsStatusEventsAndAPurgedOneEndsWithAnError() throws Exception {
         createTableAndQuery("d");
         try (Stream<String> lines = HTTP.send(

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.cluster.ingest.StreamAdministration;
 import org.australis.cluster.metadata.PartitionEntry;
@@ -16,6 +17,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Monotonicity;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.MemoryBudget;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.AdminMethods.NameRequest;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -41,6 +43,12 @@ public final class AdminService {
     private static final long COORDINATOR_HEDGE_NANOS = Timestamps.SECOND;
     private static final long COORDINATOR_TIMEOUT_NANOS = 6 * Timestamps.SECOND;
 
+    /** The text, the statements and the results of a script of short statements. */
+    private static final int SCRIPT_BYTES_PER_CHARACTER = 16;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
+
+    private final MemoryBudget budget = MemoryBudget.createHeapShare("the scripts and reference tables", 8);
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final DraftCommitter committer;
@@ -63,15 +71,25 @@ public final class AdminService {
                 AdminMethods.GET_SCRIPT_OUTCOME,
                 request -> CompletableFuture.completedFuture(scripts.getOutcome(request.requestId())));
         rpc.register(
-                AdminMethods.EXECUTE_SQL, request -> scripts.trackScript(request.requestId(), executeSql(request)));
+                AdminMethods.EXECUTE_SQL,
+                request -> scripts.trackScript(request.requestId(), admitScript(request, this::executeSql)));
         rpc.register(
                 COORDINATE_SQL,
                 request -> scripts.trackScript(
-                        request.requestId(), parseScript(request).thenCompose(scriptRunner::runScript)));
+                        request.requestId(),
+                        admitScript(request, _ -> parseScript(request).thenCompose(scriptRunner::runScript))));
         rpc.register(AdminMethods.DESCRIBE_TABLE, this::describeTable);
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
         rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
         rpc.register(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
+    }
+
+    private CompletableFuture<SqlResponse> admitScript(
+            SqlRequest request, Function<SqlRequest, CompletableFuture<SqlResponse>> runner) {
+        return budget.runWithBytes(
+                REQUEST_OVERHEAD_BYTES
+                        + (long) SCRIPT_BYTES_PER_CHARACTER * request.sql().length(),
+                () -> runner.apply(request));
     }
 
     private CompletableFuture<SqlResponse> executeSql(SqlRequest request) {
@@ -109,8 +127,11 @@ public final class AdminService {
     }
 
     private CompletableFuture<SqlResponse> loadReferenceTable(ReferenceRows request) {
-        return committer.commitDraft(
-                draft -> endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft)));
+        // The request, its JSON form in the draft, and the compressed entry.
+        return budget.runWithBytes(
+                REQUEST_OVERHEAD_BYTES + 4L * request.batch().length,
+                () -> committer.commitDraft(
+                        draft -> endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft))));
     }
 
     private CompletableFuture<TableDescription> describeTable(NameRequest request) {

@@ -14,10 +14,15 @@ import org.australis.protocol.admin.Futures;
 final class RecentScripts {
     private static final int MAX_FINISHED_COUNT = 64;
     private static final long RETENTION_NANOS = 60 * Timestamps.SECOND;
+    /** The latest outcome is kept whatever its size. */
+    private static final long MAX_RETAINED_BYTES = 8 << 20;
+
+    private record RetainedOutcome(ScriptOutcome outcome, long byteCount, Scheduler.Timer timer) {}
 
     private final Scheduler scheduler;
     private final Set<Long> runningIds = new HashSet<>();
-    private final LinkedHashMap<Long, ScriptOutcome> outcomesById = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, RetainedOutcome> outcomesById = new LinkedHashMap<>();
+    private long retainedBytes;
 
     RecentScripts(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -35,17 +40,35 @@ final class RecentScripts {
     }
 
     ScriptOutcome getOutcome(long requestId) {
-        return runningIds.contains(requestId)
-                ? new ScriptOutcome.Running()
-                : outcomesById.getOrDefault(requestId, new ScriptOutcome.Unknown());
+        if (runningIds.contains(requestId)) {
+            return new ScriptOutcome.Running();
+        }
+        RetainedOutcome retained = outcomesById.get(requestId);
+        return retained == null ? new ScriptOutcome.Unknown() : retained.outcome();
     }
 
     private void recordOutcome(long requestId, ScriptOutcome outcome) {
         runningIds.remove(requestId);
-        outcomesById.put(requestId, outcome);
-        if (outcomesById.size() > MAX_FINISHED_COUNT) {
-            outcomesById.pollFirstEntry();
+        removeOutcome(requestId);
+        long byteCount = outcome instanceof ScriptOutcome.Succeeded(SqlResponse response)
+                ? StatementResults.estimateBytes(response.results())
+                : 0;
+        while (!outcomesById.isEmpty()
+                && (outcomesById.size() >= MAX_FINISHED_COUNT || retainedBytes + byteCount > MAX_RETAINED_BYTES)) {
+            removeOutcome(outcomesById.firstEntry().getKey());
         }
-        scheduler.schedule(RETENTION_NANOS, () -> outcomesById.remove(requestId));
+        retainedBytes += byteCount;
+        outcomesById.put(
+                requestId,
+                new RetainedOutcome(
+                        outcome, byteCount, scheduler.schedule(RETENTION_NANOS, () -> removeOutcome(requestId))));
+    }
+
+    private void removeOutcome(long requestId) {
+        RetainedOutcome removed = outcomesById.remove(requestId);
+        if (removed != null) {
+            removed.timer().cancel();
+            retainedBytes -= removed.byteCount();
+        }
     }
 }

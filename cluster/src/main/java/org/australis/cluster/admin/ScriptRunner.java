@@ -26,6 +26,10 @@ final class ScriptRunner {
     /** How long after start-up a placement waits for round trips. Later, a region that never answered counts as far. */
     private static final long MEASUREMENT_TIMEOUT_NANOS = 20 * Timestamps.SECOND;
 
+    private static final long MAX_RESULT_BYTES = 16 << 20;
+    /** The plans of consecutive statements are held until they commit together. */
+    private static final int MAX_SCHEMA_CHANGE_COUNT = 2_000;
+
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final RegionTopology topology;
@@ -51,14 +55,32 @@ final class ScriptRunner {
 
     CompletableFuture<SqlResponse> runScript(List<Statement> statements) {
         CompletableFuture<SqlResponse> response = new CompletableFuture<>();
-        runFrom(statements, new ArrayList<>(), response);
+        if (statements.stream().filter(ScriptRunner::isSchemaChange).count() > MAX_SCHEMA_CHANGE_COUNT) {
+            return CompletableFuture.failedFuture(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a script has at most " + MAX_SCHEMA_CHANGE_COUNT + " statements on tables, views and queries"));
+        }
+        runFrom(statements, new ArrayList<>(), 0, response);
         return response;
     }
 
     private void runFrom(
-            List<Statement> statements, List<StatementResult> results, CompletableFuture<SqlResponse> response) {
+            List<Statement> statements,
+            List<StatementResult> results,
+            long resultBytes,
+            CompletableFuture<SqlResponse> response) {
         if (statements.isEmpty()) {
             response.complete(new SqlResponse(results));
+            return;
+        }
+        if (resultBytes > MAX_RESULT_BYTES) {
+            response.completeExceptionally(statements
+                    .getFirst()
+                    .position()
+                    .createError(
+                            AustralisException.Code.LIMIT_EXCEEDED,
+                            "the results of the earlier statements, which have run, exceed " + MAX_RESULT_BYTES
+                                    + " bytes"));
             return;
         }
         int groupSize = 1;
@@ -71,8 +93,11 @@ final class ScriptRunner {
                 groupResults -> {
                     results.addAll(groupResults);
                     endpoint.scheduler()
-                            .execute(() ->
-                                    runFrom(statements.subList(group.size(), statements.size()), results, response));
+                            .execute(() -> runFrom(
+                                    statements.subList(group.size(), statements.size()),
+                                    results,
+                                    resultBytes + StatementResults.estimateBytes(groupResults),
+                                    response));
                 },
                 error -> response.completeExceptionally(
                         error.code() == AustralisException.Code.INTERNAL && error.getCause() != null

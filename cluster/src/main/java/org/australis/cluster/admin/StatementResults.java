@@ -21,6 +21,15 @@ import org.australis.sql.statement.Statement;
 final class StatementResults {
     private StatementResults() {}
 
+    /** Returns the approximate heap size of {@code results}. */
+    static long estimateBytes(List<StatementResult> results) {
+        return results.stream()
+                .flatMap(result -> Stream.concat(
+                        Stream.of(result.message()), result.rows().stream().flatMap(List::stream)))
+                .mapToLong(text -> 48 + text.length())
+                .sum();
+    }
+
     static StatementResult createMessage(String message) {
         return new StatementResult(message, List.of(), List.of());
     }

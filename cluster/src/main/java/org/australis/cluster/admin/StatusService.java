@@ -76,7 +76,8 @@ public final class StatusService {
                 .register(
                         GET_NODE_REPORT,
                         request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
-        endpoint.rpc().register(AdminMethods.GET_STATUS, this::getStatus);
+        StatusAdmission admission = new StatusAdmission(catalog);
+        endpoint.rpc().register(AdminMethods.GET_STATUS, request -> admission.runRequest(() -> getStatus(request)));
     }
 
     /** Returns the fragment replicas of one node. */

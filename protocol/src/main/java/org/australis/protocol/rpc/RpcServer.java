@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Transport;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.security.Principal;
@@ -81,6 +82,12 @@ final class RpcServer implements SessionHandler {
     private static void sendResponse(Session session, long callId, String methodName, byte[] body) {
         if (body.length > RpcChannel.MAX_BODY_BYTES) {
             throw RpcChannel.createSizeError("response", methodName, body.length);
+        }
+        if (body.length > Transport.MAX_FRAME_BYTES && !session.isWritable()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "the response of " + methodName + " has " + body.length
+                            + " bytes, and the caller has not read the earlier ones");
         }
         session.send(writer -> {
             writer.writeVarLong(callId);

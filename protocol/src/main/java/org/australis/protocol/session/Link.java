@@ -12,6 +12,7 @@ import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.MemoryBudget;
 import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,8 @@ final class Link {
     private static final long STALL_NANOS = 400 * Timestamps.MILLISECOND;
 
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
+    /** The rows of the largest segment, and the names of its streams. */
+    static final int MAX_CLIENT_MESSAGE_BYTES = 25 << 20;
 
     /** The round trip of a long relayed path. */
     private static final long FIRST_FRAME_STALL_NANOS = 600 * Timestamps.MILLISECOND;
@@ -48,6 +51,7 @@ final class Link {
     private final FrameWriter writer;
     private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
     private final Set<MultiplexedSession> blockedSessions = new LinkedHashSet<>();
+    private final MemoryBudget.Reservation partialMessageBytes;
     private @Nullable WireWriter partialMessage;
     private long nextSessionId;
     private long lastReceiveTime;
@@ -70,6 +74,7 @@ final class Link {
         this.peerName = peerName;
         this.principal = principal;
         this.dialer = dialer;
+        partialMessageBytes = messenger.getClientMessageBudget().reserveBytes(0);
         heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
         isControl = trafficClass == TrafficClass.CONTROL || trafficClass == TrafficClass.CONSENSUS;
         writer = new FrameWriter(connection, messenger.getClock(), peerClock, messenger.getCreditBytes());
@@ -201,8 +206,9 @@ final class Link {
                 readRecord(reader);
             }
         } catch (AustralisException exception) {
-            LOGGER.warn("Closing the connection with {} after a malformed frame: {}", peerName, exception.getMessage());
-            close("a frame was malformed");
+            LOGGER.warn(
+                    "Closing the connection with {} after an unacceptable frame: {}", peerName, exception.getMessage());
+            close("a frame was unacceptable");
         }
         wakeBlockedSessions();
     }
@@ -224,6 +230,8 @@ final class Link {
         closed = true;
         LOGGER.debug("The connection with {} closed: {}", peerName, cause);
         connection.close();
+        partialMessage = null;
+        partialMessageBytes.close();
         messenger.removeLink(this);
         if (dialer != null) {
             dialer.onLinkClose(this);
@@ -283,6 +291,7 @@ final class Link {
         }
         WireWriter message = appendChunk(reader);
         partialMessage = null;
+        partialMessageBytes.close();
         return new WireReader(message.array(), 0, message.size());
     }
 
@@ -294,8 +303,23 @@ final class Link {
         if (partialMessage.size() + view.remaining() > Session.MAX_MESSAGE_BYTES) {
             throw reader.createError("a chunked message exceeds " + Session.MAX_MESSAGE_BYTES + " bytes");
         }
+        if (dialer == null && principal.role() != Role.NODE) {
+            reserveClientMessage(partialMessage.size() + view.remaining());
+        }
         partialMessage.writeRaw(view.array(), view.arrayOffset(), view.remaining());
         return partialMessage;
+    }
+
+    private void reserveClientMessage(int byteCount) {
+        if (byteCount > MAX_CLIENT_MESSAGE_BYTES) {
+            AustralisException error = new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a client's message has at most " + MAX_CLIENT_MESSAGE_BYTES + " bytes");
+            refusePeer(error);
+            throw error;
+        }
+        // The buffer grows by doubling.
+        partialMessageBytes.resize(2L * byteCount);
     }
 
     private void acceptSession(long sessionId, Service service) {

@@ -16,6 +16,7 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
+import org.australis.protocol.MemoryBudget;
 import org.australis.protocol.security.Authenticator;
 import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class SessionMessenger implements Messenger {
     private final String name;
     private final ClusterConfig config;
     private final RelaySelector relaySelector;
+    private final MemoryBudget clientMessageBudget = MemoryBudget.createHeapShare("the messages of clients", 8);
     private final Environment environment;
     private final String token;
     private final Authenticator authenticator;
@@ -129,6 +131,10 @@ public final class SessionMessenger implements Messenger {
 
     static int toTicks(long nanos) {
         return (int) (nanos / TICK_NANOS);
+    }
+
+    MemoryBudget getClientMessageBudget() {
+        return clientMessageBudget;
     }
 
     int getCreditBytes() {

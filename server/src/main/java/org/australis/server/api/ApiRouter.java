@@ -126,6 +126,8 @@ public final class ApiRouter implements HttpHandler {
     }
 
     private void executeSql(HttpExchange exchange) {
+        // The decoder's buffer, the text, and the request that carries it to the node's own service.
+        exchange.reserveMemory(6L * exchange.getBody().length);
         String sql;
         try {
             sql = StandardCharsets.UTF_8

@@ -1,6 +1,7 @@
 package org.australis.server.api;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -17,13 +18,16 @@ import org.australis.runtime.ProcessEnvironment;
 public record LocalNode(ProcessEnvironment process, ClusterNode clusterNode, AustralisClient client) {
     private static final long HEALTH_TIMEOUT_SECONDS = 2;
 
-    /** Reads the local catalog first, because a description also lists all of the table's streams. */
     TableDefinition getTableDefinition(String table) {
+        return getTableEntry(table).definition();
+    }
+
+    /** Reads the local catalog first. For a table that only another node knows yet, the entry has no streams. */
+    TableEntry getTableEntry(String table) {
         return process.compute(() -> Optional.ofNullable(
-                        clusterNode.getCatalog().getSnapshot().find(TableEntry.KIND, table)))
+                        clusterNode.getCatalog().getSnapshot().find(TableEntry.KIND, table.toLowerCase(Locale.ROOT))))
                 .join()
-                .map(TableEntry::definition)
-                .orElseGet(() -> client.describeTable(table).definition());
+                .orElseGet(() -> new TableEntry(client.describeTable(table).definition(), 0, List.of()));
     }
 
     /** Throws unless all of {@code streams} belong to the sites of {@code principal}. */

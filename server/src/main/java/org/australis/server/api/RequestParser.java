@@ -10,9 +10,11 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.australis.client.RowBuffer;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -26,41 +28,73 @@ import org.jspecify.annotations.Nullable;
  * passes through a double. An error names its position as a path, such as {@code segments[0].rows[2]}.
  */
 final class RequestParser {
-    static final int MAX_SEGMENT_COUNT = 10_000;
+    static final int MAX_SEGMENT_COUNT = 50_000;
     /** Absent columns cost memory but no bytes of the body, so the values have a limit of their own. */
     static final int MAX_VALUE_COUNT = 2_000_000;
 
     private static final int MAX_STREAM_NAME_COUNT = 100_000;
 
+    /** Eight bytes and a null flag in a buffer that grows by doubling, and a copy. */
+    private static final int BYTES_PER_VALUE = 24;
+    /** A segment's record and list, or the text of a name. */
+    private static final int BYTES_PER_OBJECT = 96;
+
+    private static final int RESERVATION_STEP_BYTES = 16 << 10;
+
     private final TableDefinition table;
     private final JsonParser parser;
     private final RowBuffer rowBuffer;
+    private final BatchBuilder allRows;
+    private final long bodyBytes;
+    private final LongConsumer memoryReserver;
+    private long reservedBytes;
+    private int segmentCount;
     private long totalRowCount;
     private int streamNameCount;
 
-    /** All rows that {@code streams} have in {@code [from, to)}. */
-    record Segment(List<String> streams, long from, long to, Batch rows) {}
+    /** All rows that {@code streams} have in {@code [from, to)}, as a range of the request's rows. */
+    record Segment(List<String> streams, long from, long to, int firstRow, int rowCount) {}
+
+    /** The segments share one batch, because a batch costs over 100 bytes per column. */
+    record SegmentRequest(List<Segment> segments, Batch rows) {
+        long estimateBytes() {
+            return 2 * rows.estimateBytes()
+                    + segments.stream()
+                            .mapToLong(segment ->
+                                    BYTES_PER_OBJECT * (1L + segment.streams().size()))
+                            .sum();
+        }
+    }
 
     private interface FieldReader<T> {
         T read(RequestParser parser) throws IOException;
     }
 
-    private RequestParser(TableDefinition table, JsonParser parser) {
+    private RequestParser(TableDefinition table, JsonParser parser, long bodyBytes, LongConsumer memoryReserver) {
+        this.bodyBytes = bodyBytes;
+        this.memoryReserver = memoryReserver;
+        allRows = new BatchBuilder(table.schema(), 0);
         this.table = table;
         this.parser = parser;
         rowBuffer = new RowBuffer(table);
     }
 
-    static List<Segment> parseSegments(TableDefinition table, byte[] body) {
-        return parseBody(table, body, List.of("segments"), RequestParser::readSegments);
+    /** {@code memoryReserver} gets the heap size of the parser's state as it grows, and throws to stop it. */
+    static SegmentRequest parseSegments(TableDefinition table, byte[] body, LongConsumer memoryReserver) {
+        return parseBody(table, body, memoryReserver, List.of("segments"), RequestParser::readSegments);
     }
 
-    static Batch parseReferenceRows(TableDefinition table, byte[] body) {
-        return parseBody(table, body, List.of("rows", "columns"), parser -> parser.readBatch(""));
+    static Batch parseReferenceRows(TableDefinition table, byte[] body, LongConsumer memoryReserver) {
+        return parseBody(table, body, memoryReserver, List.of("rows", "columns"), parser -> parser.readBatch(""));
     }
 
     /** Parses an object that has exactly one of {@code fields}. */
-    private static <T> T parseBody(TableDefinition table, byte[] body, List<String> fields, FieldReader<T> reader) {
+    private static <T> T parseBody(
+            TableDefinition table,
+            byte[] body,
+            LongConsumer memoryReserver,
+            List<String> fields,
+            FieldReader<T> reader) {
         try (JsonParser parser = Json.MAPPER.createParser(body)) {
             String expectation =
                     "the body must be one JSON object with the single field '" + String.join("' or '", fields) + "'";
@@ -69,7 +103,7 @@ final class RequestParser {
                 throw AustralisException.invalid(expectation);
             }
             parser.nextToken();
-            T result = reader.read(new RequestParser(table, parser));
+            T result = reader.read(new RequestParser(table, parser, body.length, memoryReserver));
             if (parser.nextToken() != JsonToken.END_OBJECT || parser.nextToken() != null) {
                 throw AustralisException.invalid(expectation);
             }
@@ -84,14 +118,15 @@ final class RequestParser {
         }
     }
 
-    private List<Segment> readSegments() throws IOException {
+    private SegmentRequest readSegments() throws IOException {
         requireToken(JsonToken.START_ARRAY, "segments", "an array");
         List<Segment> segments = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            requireWithinLimit(segments.size() + 1, MAX_SEGMENT_COUNT, "segments");
+            requireWithinLimit(++segmentCount, MAX_SEGMENT_COUNT, "segments");
+            reserveMemory(totalRowCount);
             segments.add(readSegment("segments[" + segments.size() + "]"));
         }
-        return segments;
+        return new SegmentRequest(segments, allRows.buildWithTimeColumn(table.timeColumn()));
     }
 
     private Segment readSegment(String path) throws IOException {
@@ -123,7 +158,9 @@ final class RequestParser {
             throw AustralisException.invalid(path + ": 'streams' excludes 'stream', and 'columns' excludes 'rows'");
         }
         requireRowsInSpan(path, new Span(from, to), rows);
-        return new Segment(streams, from, to, rows);
+        int firstRow = allRows.rowCount();
+        allRows.appendRange(rows, 0, rows.rowCount());
+        return new Segment(streams, from, to, firstRow, rows.rowCount());
     }
 
     private void requireRowsInSpan(String path, Span span, Batch rows) {
@@ -154,6 +191,7 @@ final class RequestParser {
         Set<String> names = new LinkedHashSet<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             requireWithinLimit(++streamNameCount, MAX_STREAM_NAME_COUNT, "stream names");
+            reserveMemory(totalRowCount);
             names.add(readStreamName(path + ": "));
         }
         return List.copyOf(names);
@@ -182,6 +220,17 @@ final class RequestParser {
 
     private void validateRowCount(long rowCount) {
         requireWithinLimit(rowCount * table.schema().size(), MAX_VALUE_COUNT, "values (rows times columns)");
+        reserveMemory(rowCount);
+    }
+
+    private void reserveMemory(long rowCount) {
+        long byteCount = 2 * bodyBytes
+                + BYTES_PER_VALUE * rowCount * (table.schema().size() + 1)
+                + BYTES_PER_OBJECT * (2L * segmentCount + streamNameCount);
+        if (byteCount > reservedBytes) {
+            reservedBytes = byteCount + RESERVATION_STEP_BYTES;
+            memoryReserver.accept(reservedBytes);
+        }
     }
 
     private Batch readRows(String path) throws IOException {

@@ -1,30 +1,29 @@
 package org.australis.server.api;
 
-import java.util.ArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
+import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
-import org.australis.protocol.admin.Futures;
+import org.australis.server.api.RequestParser.SegmentRequest;
 import org.australis.server.http.HttpExchange;
 
 /** Serves the requests that write to a table. */
 final class TableHandler {
-    private static final long ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5;
+    private static final int MAX_GROUP_COUNT = 10_000;
+    /** The futures, the pending segment and its map entries, the receipt, and the queued message. */
+    private static final long BYTES_PER_GROUP = 2 << 10;
 
     private final AustralisClient client;
     private final LocalNode node;
     private final Map<String, Source> sourcesByTable = new ConcurrentHashMap<>();
+    private final Map<String, SegmentMerger> mergersByTable = new ConcurrentHashMap<>();
 
     /** The body of a successful response. */
     record Acknowledgement(int segmentCount, long rowCount) {}
@@ -36,25 +35,27 @@ final class TableHandler {
 
     /** Validates the whole request before it sends any segment. */
     void ingestSegments(HttpExchange exchange, String table) {
-        Source source = getSource(node.getTableDefinition(table));
-        List<RequestParser.Segment> segments = RequestParser.parseSegments(source.getDefinition(), exchange.getBody());
+        TableEntry entry = node.getTableEntry(table);
+        Source source = getSource(entry.definition());
+        SegmentRequest request =
+                RequestParser.parseSegments(entry.definition(), exchange.getBody(), exchange::reserveMemory);
         node.authorizeStreams(
                 exchange.getPrincipal(),
-                source.getDefinition().name(),
-                segments.stream().flatMap(segment -> segment.streams().stream()).toList());
-        List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
-        try {
-            for (RequestParser.Segment segment : segments) {
-                acknowledgements.add(source.send(segment.streams(), segment.from(), segment.to(), segment.rows()));
-            }
-            awaitAcknowledgements(acknowledgements);
-        } finally {
-            acknowledgements.forEach(acknowledgement -> acknowledgement.cancel(false));
+                entry.definition().name(),
+                request.segments().stream()
+                        .flatMap(segment -> segment.streams().stream())
+                        .toList());
+        SegmentMerger merger = getMerger(entry);
+        List<IntList> groups = merger.groupSegments(request);
+        if (groups.size() > MAX_GROUP_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "the request has over " + MAX_GROUP_COUNT + " segments after those of one span are merged");
         }
-        long rowCount = segments.stream()
-                .mapToLong(segment -> segment.rows().rowCount())
-                .sum();
-        exchange.respondWithJson(new Acknowledgement(segments.size(), rowCount));
+        exchange.reserveMemory(2 * request.estimateBytes() + BYTES_PER_GROUP * groups.size());
+        new SegmentDelivery(source, merger, request).sendGroups(groups);
+        exchange.respondWithJson(
+                new Acknowledgement(request.segments().size(), request.rows().rowCount()));
     }
 
     void loadReferenceTable(HttpExchange exchange, String table) {
@@ -63,12 +64,12 @@ final class TableHandler {
             throw AustralisException.invalid(
                     "'" + definition.name() + "' is not a reference table; send segments to it");
         }
-        Batch rows = RequestParser.parseReferenceRows(definition, exchange.getBody());
+        Batch rows = RequestParser.parseReferenceRows(definition, exchange.getBody(), exchange::reserveMemory);
         client.loadReferenceTable(definition.name(), rows);
         exchange.respondWithJson(Map.of("row_count", rows.rowCount()));
     }
 
-    /** All requests share one source per table. The limit on request bodies bounds what it holds. */
+    /** All requests share one source per table. The memory reservations of the requests bound what it holds. */
     private Source getSource(TableDefinition definition) {
         return sourcesByTable.compute(definition.name(), (name, source) -> {
             if (source != null && source.getDefinition().equals(definition)) {
@@ -83,22 +84,10 @@ final class TableHandler {
         });
     }
 
-    private static void awaitAcknowledgements(List<CompletableFuture<Void>> acknowledgements) {
-        long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(ACKNOWLEDGEMENT_TIMEOUT_SECONDS);
-        for (int index = 0; index < acknowledgements.size(); index++) {
-            String position = "segments[" + index + "]: ";
-            try {
-                acknowledgements.get(index).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-            } catch (ExecutionException exception) {
-                AustralisException error = Futures.unwrapError(Objects.requireNonNull(exception.getCause()));
-                throw new AustralisException(error.code(), position + error.getMessage(), error);
-            } catch (TimeoutException | InterruptedException exception) {
-                throw new AustralisException(
-                        AustralisException.Code.UNAVAILABLE,
-                        position + "not committed within " + ACKNOWLEDGEMENT_TIMEOUT_SECONDS
-                                + " s; send the request again",
-                        exception);
-            }
-        }
+    @SuppressWarnings("ReferenceEquality") // The catalog keeps an unchanged entry, and a comparison reads every stream.
+    private SegmentMerger getMerger(TableEntry entry) {
+        return mergersByTable.compute(
+                entry.definition().name(),
+                (_, merger) -> merger != null && merger.getEntry() == entry ? merger : new SegmentMerger(entry));
     }
 }

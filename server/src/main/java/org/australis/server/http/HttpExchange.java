@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
+import org.australis.protocol.MemoryBudget;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.security.Principal;
 import org.slf4j.Logger;
@@ -32,14 +33,23 @@ import org.slf4j.LoggerFactory;
 public final class HttpExchange {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpExchange.class);
     private static final long WRITE_TIMEOUT_MINUTES = 10;
+    /** The limit on connections bounds the smaller responses, so that a probe is answered whatever the load. */
+    private static final int MAX_UNRESERVED_BYTES = 16 << 10;
 
     private final Channel channel;
     private final HttpRequest request;
     private final Principal principal;
     private final byte[] body;
+    private final MemoryBudget.Reservation reservation;
     private boolean responseStarted;
 
-    HttpExchange(Channel channel, HttpRequest request, Principal principal, byte[] body) {
+    HttpExchange(
+            Channel channel,
+            HttpRequest request,
+            Principal principal,
+            byte[] body,
+            MemoryBudget.Reservation reservation) {
+        this.reservation = reservation;
         this.principal = principal;
         this.channel = channel;
         this.request = request;
@@ -80,7 +90,16 @@ public final class HttpExchange {
         return body;
     }
 
+    /** Declares what the handler holds besides the body. Throws UNAVAILABLE if the node cannot spare it. */
+    public void reserveMemory(long byteCount) {
+        reservation.resize(byteCount);
+    }
+
     public void respond(String contentType, byte[] content) {
+        if (content.length > MAX_UNRESERVED_BYTES) {
+            // The array, its copy in the socket's buffer, and the value that it encodes.
+            reserveMemory(3L * content.length);
+        }
         sendResponse(HttpResponses.createResponse(HttpResponseStatus.OK, contentType, content));
     }
 
@@ -110,7 +129,7 @@ public final class HttpExchange {
 
     /** Runs the handler, and returns whether the connection can serve another request. */
     boolean serve(Consumer<HttpExchange> handler) {
-        try {
+        try (reservation) {
             return runHandler(handler) && isKeepAlive();
         } catch (UncheckedIOException exception) {
             LOGGER.debug("the HTTP client has disconnected", exception);

@@ -15,6 +15,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.australis.protocol.MemoryBudget;
 import org.australis.protocol.security.Authenticator;
 import org.australis.runtime.ConnectionLimiter;
 import org.australis.runtime.ListenAddresses;
@@ -36,6 +37,7 @@ public final class HttpServer implements AutoCloseable {
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory("http", true), NettyTransports.createIoHandlerFactory());
     private final Semaphore bodyBudget = new Semaphore(MAX_TOTAL_BODY_BYTES);
+    private final MemoryBudget memoryBudget = MemoryBudget.createHeapShare("the parsed requests and the responses", 6);
     /** Between {@link #MAX_CONNECTION_COUNT} and this limit, a connection gets 503. */
     private final ConnectionLimiter limiter = new ConnectionLimiter(2 * MAX_CONNECTION_COUNT);
 
@@ -95,6 +97,7 @@ public final class HttpServer implements AutoCloseable {
                         new RequestReader(
                                 authorizer,
                                 bodyBudget,
+                                memoryBudget,
                                 () -> limiter.getConnectionCount() > MAX_CONNECTION_COUNT,
                                 handler::handleRequest));
     }

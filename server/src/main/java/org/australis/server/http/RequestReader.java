@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.australis.core.AustralisException;
+import org.australis.protocol.MemoryBudget;
 import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private final RequestAuthorizer authorizer;
     private final Semaphore bodyBudget;
+    private final MemoryBudget memoryBudget;
     private final BooleanSupplier hasTooManyConnections;
     private final Consumer<HttpExchange> handler;
     private @Nullable HttpRequest request;
@@ -54,10 +56,12 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     RequestReader(
             RequestAuthorizer authorizer,
             Semaphore bodyBudget,
+            MemoryBudget memoryBudget,
             BooleanSupplier hasTooManyConnections,
             Consumer<HttpExchange> handler) {
         this.authorizer = authorizer;
         this.bodyBudget = bodyBudget;
+        this.memoryBudget = memoryBudget;
         this.hasTooManyConnections = hasTooManyConnections;
         this.handler = handler;
     }
@@ -151,8 +155,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
 
     private void dispatchRequest(Channel channel) {
         int bodyBytes = body.size();
-        HttpExchange exchange =
-                new HttpExchange(channel, Objects.requireNonNull(request), principal, body.toByteArray());
+        HttpExchange exchange = new HttpExchange(
+                channel, Objects.requireNonNull(request), principal, body.toByteArray(), memoryBudget.reserveBytes(0));
         body = new ByteArrayOutputStream();
         request = null;
         channel.config().setAutoRead(false);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.australis.core.AustralisException;
@@ -46,9 +45,10 @@ class RequestParserTest {
 
     @Test
     void readsPackedAndTextColumns() {
-        RequestParser.Segment segment = parse(COLUMNAR_BODY).getFirst();
+        RequestParser.SegmentRequest request = parse(COLUMNAR_BODY);
+        RequestParser.Segment segment = request.segments().getFirst();
 
-        Batch rows = segment.rows();
+        Batch rows = request.rows();
         assertThat(segment.streams()).containsExactly("1", "2");
         assertThat(rows.rowCount()).isEqualTo(2);
         assertThat(rows.times()).startsWith(7, 8);
@@ -89,13 +89,14 @@ class RequestParserTest {
 
     @Test
     void convertsValuesExactlyInAnyFieldOrder() {
-        RequestParser.Segment segment = parse("""
+        RequestParser.SegmentRequest request = parse("""
                 {"segments": [{"rows": [{"price": 123456789.123456789, "SNR": -0.0, "count": 9007199254740993,
-                  "ts": "1970-01-01 00:00:00.000000007"}], "to": null, "from": null, "stream": 12}]}""").getFirst();
+                  "ts": "1970-01-01 00:00:00.000000007"}], "to": null, "from": null, "stream": 12}]}""");
+        RequestParser.Segment segment = request.segments().getFirst();
 
         assertThat(segment.streams()).containsExactly("12");
         assertThat(new Span(segment.from(), segment.to())).isEqualTo(new Span(Timestamps.BEGINNING, Timestamps.END));
-        Batch rows = segment.rows();
+        Batch rows = request.rows();
         assertThat(rows.rowCount()).isOne();
         assertThat(rows.times()[0]).isEqualTo(7);
         assertThat(rows.getColumn(1).isNull(0)).isTrue();
@@ -137,7 +138,7 @@ class RequestParserTest {
         String segment = "{\"stream\": 1, \"from\": null, \"to\": null}";
         String segments = String.join(",", Collections.nCopies(RequestParser.MAX_SEGMENT_COUNT + 1, segment));
         assertThatThrownBy(() -> parse("{\"segments\": [" + segments + "]}"))
-                .hasMessageContaining("over 10000 segments");
+                .hasMessageContaining("over 50000 segments");
     }
 
     @Test
@@ -151,7 +152,7 @@ class RequestParserTest {
             body[random.nextInt(body.length)] =
                     (byte) (random.nextBoolean() ? random.nextInt() : "{}[],:\"0".charAt(random.nextInt(8)));
             try {
-                RequestParser.parseSegments(TABLE, body);
+                RequestParser.parseSegments(TABLE, body, _ -> {});
             } catch (AustralisException error) {
                 assertThat(error.code()).isEqualTo(AustralisException.Code.INVALID);
                 refusalCount++;
@@ -160,7 +161,7 @@ class RequestParserTest {
         assertThat(refusalCount).isGreaterThan(4000);
     }
 
-    private static List<RequestParser.Segment> parse(String body) {
-        return RequestParser.parseSegments(TABLE, body.getBytes(StandardCharsets.UTF_8));
+    private static RequestParser.SegmentRequest parse(String body) {
+        return RequestParser.parseSegments(TABLE, body.getBytes(StandardCharsets.UTF_8), _ -> {});
     }
 }

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
@@ -17,6 +18,7 @@ import org.australis.sql.syntax.TokenCursor;
 /** Parses scripts. Every error is an {@link AustralisException} that names the line, the column and the cause. */
 public final class StatementParser {
     private static final Pattern OBJECT_NAME = Pattern.compile("[a-z_][a-z0-9_-]{0,127}");
+    private static final int MAX_STATEMENT_COUNT = 50_000;
     private static final int MAX_STREAM_NAME_LENGTH = 128;
     private static final int MAX_REPLICA_COUNT = 64;
     private static final int MAX_PARALLELISM = 256;
@@ -40,6 +42,14 @@ public final class StatementParser {
         while (!parser.cursor.isAtEnd()) {
             if (parser.cursor.acceptTokens(";")) {
                 continue;
+            }
+            if (statements.size() == MAX_STATEMENT_COUNT) {
+                throw parser.cursor
+                        .peekToken()
+                        .position()
+                        .createError(
+                                AustralisException.Code.LIMIT_EXCEEDED,
+                                "a script has at most " + MAX_STATEMENT_COUNT + " statements");
             }
             statements.add(parser.parseStatement());
             if (!parser.cursor.isAtEnd()) {

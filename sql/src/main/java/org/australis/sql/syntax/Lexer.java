@@ -9,7 +9,10 @@ import org.australis.core.value.Values;
 
 /** Splits SQL text into tokens. It drops whitespace, comments and a byte-order mark. */
 public final class Lexer {
-    private static final int MAX_TEXT_LENGTH = 16 << 20;
+    private static final int MAX_TEXT_LENGTH = 8 << 20;
+    /** A parser may keep all tokens of a statement, at about 150 bytes each. */
+    private static final int MAX_STATEMENT_TOKEN_COUNT = 100_000;
+
     private static final Pattern WORD = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*+");
     private static final Pattern NUMBER = Pattern.compile("(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
     private static final Pattern SYMBOL = Pattern.compile("<=|>=|<>|!=|=>|\\|\\||::|[-+*/%<>=(),.;\\[\\]]");
@@ -20,8 +23,15 @@ public final class Lexer {
     private int offset;
     private int line;
     private int column;
+    private int statementTokenCount;
 
-    private Lexer(SqlText source) {
+    Lexer(SqlText source) {
+        if (source.text().length() > MAX_TEXT_LENGTH) {
+            throw source.start()
+                    .createError(
+                            AustralisException.Code.LIMIT_EXCEEDED,
+                            "the SQL text is longer than " + MAX_TEXT_LENGTH + " characters");
+        }
         text = source.text();
         origin = source.start().origin();
         line = source.start().line();
@@ -31,19 +41,26 @@ public final class Lexer {
 
     /** Returns the tokens. The last one is of kind END. */
     public static List<Token> splitTokens(SqlText source) {
-        if (source.text().length() > MAX_TEXT_LENGTH) {
-            throw source.start()
-                    .createError(
-                            AustralisException.Code.LIMIT_EXCEEDED,
-                            "the SQL text is longer than " + MAX_TEXT_LENGTH + " characters");
-        }
         Lexer lexer = new Lexer(source);
         List<Token> tokens = new ArrayList<>();
         do {
-            lexer.skipWhitespaceAndComments();
-            tokens.add(lexer.readToken());
+            tokens.add(lexer.readNextToken());
         } while (tokens.getLast().kind() != Token.Kind.END);
         return tokens;
+    }
+
+    /** Returns the next token, which is of kind END at the end of the text. */
+    Token readNextToken() {
+        skipWhitespaceAndComments();
+        Token token = readToken();
+        statementTokenCount = token.matches(";") || token.kind() == Token.Kind.END ? 0 : statementTokenCount + 1;
+        if (statementTokenCount > MAX_STATEMENT_TOKEN_COUNT) {
+            throw token.position()
+                    .createError(
+                            AustralisException.Code.LIMIT_EXCEEDED,
+                            "a statement has at most " + MAX_STATEMENT_TOKEN_COUNT + " tokens");
+        }
+        return token;
     }
 
     private void skipWhitespaceAndComments() {

@@ -1,17 +1,18 @@
 package org.australis.sql.syntax;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.AustralisException;
 
-/** The read position of a recursive-descent parser. It stops at the END token. */
+/** The read position of a recursive-descent parser. It holds only its lookahead, and stops at the END token. */
 public final class TokenCursor {
     private final String text;
-    private final List<Token> tokens;
-    private int index;
+    private final Lexer lexer;
+    private final List<Token> lookahead = new ArrayList<>();
 
     public TokenCursor(SqlText source) {
         text = source.text();
-        tokens = Lexer.splitTokens(source);
+        lexer = new Lexer(source);
     }
 
     public Token peekToken() {
@@ -19,12 +20,15 @@ public final class TokenCursor {
     }
 
     public Token peekToken(int distance) {
-        return tokens.get(Math.min(index + distance, tokens.size() - 1));
+        while (lookahead.size() <= distance) {
+            lookahead.add(lexer.readNextToken());
+        }
+        return lookahead.get(distance);
     }
 
     public Token readToken() {
         Token token = peekToken();
-        index = Math.min(index + 1, tokens.size() - 1);
+        lookahead.removeFirst();
         return token;
     }
 
@@ -39,7 +43,7 @@ public final class TokenCursor {
                 return false;
             }
         }
-        index += expected.length;
+        lookahead.subList(0, expected.length).clear();
         return true;
     }
 

@@ -92,6 +92,7 @@ public final class StreamCreator {
         if (!loggedStreams.isEmpty()) {
             return registerLoggedStreams();
         }
+        StreamDefinitions.checkStreamCount(snapshot, streams.size());
         StreamDefinitions.checkNewStreams(endpoint.config(), table, streams);
         TableReaders readers = TableReaders.find(snapshot, table.definition());
         if (readers.queries().isEmpty()) {

@@ -22,8 +22,23 @@ import org.australis.core.value.Values;
 /** Checks and resolves the definitions of new streams. */
 final class StreamDefinitions {
     private static final int MAX_NAME_LENGTH = 256;
+    /** Every node holds each stream's definition, and a member also its state. See journal/request-memory.md. */
+    private static final int MAX_CLUSTER_STREAM_COUNT = 65_536;
 
     private StreamDefinitions() {}
+
+    /** Throws LIMIT_EXCEEDED unless the cluster may have {@code addedCount} more streams. */
+    static void checkStreamCount(CatalogSnapshot snapshot, int addedCount) {
+        int streamCount = snapshot.list(TableEntry.KIND).stream()
+                .mapToInt(table -> table.streams().size())
+                .sum();
+        if (streamCount + addedCount > MAX_CLUSTER_STREAM_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a cluster has at most " + MAX_CLUSTER_STREAM_COUNT + " streams; it has " + streamCount
+                            + ", and the script adds " + addedCount);
+        }
+    }
 
     /** Throws unless {@code streams} can be added to {@code table}. */
     static void checkNewStreams(ClusterConfig config, TableEntry table, List<NewStream> streams) {

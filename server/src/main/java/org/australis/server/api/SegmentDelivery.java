@@ -1,0 +1,63 @@
+package org.australis.server.api;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.australis.client.Source;
+import org.australis.core.AustralisException;
+import org.australis.protocol.admin.Futures;
+import org.australis.server.api.RequestParser.Segment;
+import org.australis.server.api.RequestParser.SegmentRequest;
+
+/** Sends the segments of one request. When a call returns or throws, the source holds none of them. */
+record SegmentDelivery(Source source, SegmentMerger merger, SegmentRequest request) {
+    private static final long ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 5;
+
+    /** Sends each list of segment indexes as one segment. A refused list is bisected to find the segment at fault. */
+    void sendGroups(List<IntList> groups) {
+        List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
+        try {
+            groups.forEach(group -> acknowledgements.add(sendGroup(group)));
+            long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(ACKNOWLEDGEMENT_TIMEOUT_SECONDS);
+            for (int index = 0; index < groups.size(); index++) {
+                waitForGroup(groups.get(index), acknowledgements.get(index), deadlineNanos);
+            }
+        } finally {
+            acknowledgements.forEach(acknowledgement -> acknowledgement.cancel(false));
+        }
+    }
+
+    private CompletableFuture<Void> sendGroup(IntList group) {
+        List<Segment> parts =
+                group.intStream().mapToObj(request.segments()::get).toList();
+        return source.send(
+                parts.stream().flatMap(part -> part.streams().stream()).toList(),
+                parts.getFirst().from(),
+                parts.getFirst().to(),
+                merger.mergeRows(request.rows(), parts));
+    }
+
+    private void waitForGroup(IntList group, CompletableFuture<Void> acknowledgement, long deadlineNanos) {
+        String position = "segments[" + group.getInt(0) + "]: ";
+        try {
+            acknowledgement.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException exception) {
+            AustralisException error = Futures.unwrapError(Objects.requireNonNull(exception.getCause()));
+            if (group.size() == 1 || error.code() == AustralisException.Code.UNAVAILABLE) {
+                throw new AustralisException(error.code(), position + error.getMessage(), error);
+            }
+            int middle = group.size() / 2;
+            sendGroups(List.of(group.subList(0, middle), group.subList(middle, group.size())));
+        } catch (TimeoutException | InterruptedException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    position + "not committed within " + ACKNOWLEDGEMENT_TIMEOUT_SECONDS + " s; send the request again",
+                    exception);
+        }
+    }
+}

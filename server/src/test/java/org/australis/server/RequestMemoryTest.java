@@ -1,0 +1,190 @@
+package org.australis.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.australis.client.AustralisClient;
+import org.australis.core.AustralisException;
+import org.australis.runtime.ClusterDirectory;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Large and concurrent requests to a node process with a heap of 256 MiB, which exits if that is exhausted. */
+@Timeout(180)
+class RequestMemoryTest {
+    private static final int STREAM_COUNT = 30_000;
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .build();
+
+    @TempDir
+    Path path;
+
+    private ClusterDirectory directory;
+    private Process node;
+    private AustralisClient client;
+
+    @BeforeEach
+    void startNode() throws IOException {
+        directory = TestCluster.createDirectory(path, 1);
+        node = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx256m",
+                        "-XX:+UseSerialGC",
+                        "-XX:+UseCompactObjectHeaders",
+                        "-XX:+ExitOnOutOfMemoryError",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        NodeMain.class.getName(),
+                        "--cluster",
+                        path.toString(),
+                        "--name",
+                        "n0")
+                .redirectErrorStream(true)
+                .redirectOutput(path.resolve("node.log").toFile())
+                .start();
+        client = AustralisClient.connect(directory, "r01");
+        TestCluster.waitUntil(() -> client.getStatus().ready());
+        client.executeSql(
+                "CREATE TABLE beams (ts TIMESTAMP(6), beam INT NOT NULL, snr DOUBLE) WITH (stream_column = 'beam')");
+    }
+
+    @AfterEach
+    void stopNode() throws IOException {
+        boolean wasAlive = node.isAlive();
+        client.close();
+        node.destroyForcibly().onExit().join();
+        assertThat(Files.readString(path.resolve("node.log"))).doesNotContain("OutOfMemoryError");
+        assertThat(wasAlive).isTrue();
+    }
+
+    @Test
+    void scriptsBeyondALimitAreRefusedAndChangeNothing() {
+        String insert = "INSERT INTO beams VALUES " + "(1,2,3),".repeat(300_000);
+        assertResponse(post("/v1/sql", insert), 400, "but found 'INSERT'");
+        assertResponse(post("/v1/sql", "CREATE QUERY q AS SELECT " + "1,".repeat(4_000_000)), 413, "100000 tokens");
+        assertResponse(post("/v1/sql", formatCreations(0, 100_000)), 413, "50000 statements");
+        assertResponse(post("/v1/sql", "CREATE QUERY q AS SELECT 1;".repeat(2_001)), 413, "2000 statements");
+        for (String sql : List.of(formatCreations(0, 100_000), " ".repeat(9 << 20), " ".repeat(60 << 20))) {
+            assertThatThrownBy(() -> client.executeSql(sql))
+                    .isInstanceOfSatisfying(
+                            AustralisException.class,
+                            error -> assertThat(error.code()).isEqualTo(AustralisException.Code.LIMIT_EXCEEDED));
+        }
+        assertResponse(send(createRequest("/v1/status")), 200, "\"streams\":[]");
+    }
+
+    @Test
+    void thirtyThousandStreamsAreCreatedWrittenAndListedUnderConcurrentRequests() {
+        assertResponse(post("/v1/sql", formatCreations(0, STREAM_COUNT)), 200, "created stream '29999'");
+        assertResponse(post("/v1/sql", formatCreations(STREAM_COUNT, 70_000)), 413, "at most 65536 streams");
+        assertResponse(post("/v1/sql", "SHOW STREAMS;".repeat(1_000)), 413, "results of the earlier statements");
+        client.executeSql("CREATE QUERY bright WITH (replicas = 1) AS SELECT beam FROM beams WHERE snr > 10");
+
+        runConcurrently(40, index -> createPost("/v1/tables/beams/segments", formatSegments(index % 4, "1")));
+        runConcurrently(40, _ -> createRequest("/v1/status"));
+        for (int second = 0; second < 4; second++) {
+            String body = formatSegments(second, "1");
+            TestCluster.waitUntil(
+                    () -> post("/v1/tables/beams/segments", body).join().statusCode() == 200);
+        }
+        String conflict = formatSegments(3, "1").replace("20000,\"snr\":1", "20000,\"snr\":2");
+        assertResponse(post("/v1/tables/beams/segments", conflict), 409, "segments[20000]: ");
+        long frontier = Duration.ofSeconds(4).toNanos();
+        assertThat(client.getStatus().streams())
+                .hasSize(STREAM_COUNT)
+                .allMatch(stream -> stream.committedFrontier() == frontier);
+    }
+
+    /** An absent column takes no byte of the body. */
+    @Test
+    void requestsThatExpandInMemoryAreServedOrDeferred() {
+        client.executeSql("CREATE TABLE wide (ts TIMESTAMP(6), beam INT NOT NULL"
+                + join(0, 998, index -> ", c" + index + " DOUBLE", "")
+                + ") WITH (stream_column = 'beam'); CREATE STREAM '0' INTO wide");
+        String body = "{\"segments\":[" + join(0, 2_000, second -> formatSegment(0, second, ""), ",") + "]}";
+        runConcurrently(16, _ -> createPost("/v1/tables/wide/segments", body));
+        TestCluster.waitUntil(
+                () -> post("/v1/tables/wide/segments", body).join().statusCode() == 200);
+    }
+
+    private void runConcurrently(int requestCount, IntFunction<HttpRequest.Builder> requests) {
+        List<CompletableFuture<HttpResponse<String>>> responses = IntStream.range(0, requestCount)
+                .mapToObj(requests)
+                .map(RequestMemoryTest::send)
+                .toList();
+        assertThat(responses)
+                .extracting(response -> response.join().statusCode())
+                .isSubsetOf(200, 503);
+    }
+
+    private static void assertResponse(
+            CompletableFuture<HttpResponse<String>> response, int expectedStatus, String expectedText) {
+        String body = response.join().body();
+        String prefix = body.substring(0, Math.min(body.length(), 500));
+        assertThat(response.join().statusCode()).as(prefix).isEqualTo(expectedStatus);
+        assertThat(body.contains(expectedText)).as(prefix).isTrue();
+    }
+
+    private static String formatCreations(int from, int to) {
+        return join(
+                from,
+                to,
+                index ->
+                        "CREATE STREAM '" + index + "' INTO beams WITH (region = 'r01', site = '" + index / 600 + "');",
+                "\n");
+    }
+
+    private static String formatSegments(int second, String snr) {
+        return "{\"segments\":[" + join(0, STREAM_COUNT, beam -> formatSegment(beam, second, ",\"snr\":" + snr), ",")
+                + "]}";
+    }
+
+    private static String formatSegment(int beam, int second, String moreValues) {
+        String from = "\"" + Instant.ofEpochSecond(second) + "\"";
+        return "{\"stream\":" + beam + ",\"from\":" + (second == 0 ? "null" : from) + ",\"to\":\""
+                + Instant.ofEpochSecond(second + 1L) + "\",\"rows\":[{\"ts\":" + from + ",\"beam\":" + beam + moreValues
+                + "}]}";
+    }
+
+    private static String join(int from, int to, IntFunction<String> formatter, String separator) {
+        return IntStream.range(from, to).mapToObj(formatter).collect(Collectors.joining(separator));
+    }
+
+    private CompletableFuture<HttpResponse<String>> post(String target, String body) {
+        return send(createPost(target, body));
+    }
+
+    private HttpRequest.Builder createPost(String target, String body) {
+        return createRequest(target).POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+
+    private HttpRequest.Builder createRequest(String target) {
+        return HttpRequest.newBuilder(
+                        URI.create(directory.readConfig().getNode("n0").url() + target))
+                .header("Authorization", "Bearer " + directory.readToken());
+    }
+
+    private static CompletableFuture<HttpResponse<String>> send(HttpRequest.Builder request) {
+        return HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    }
+}
