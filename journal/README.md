@@ -50,6 +50,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
 | [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
 | [partial-views](partial-views.md) | Replicas with different views |
+| [pauses-and-holes](pauses-and-holes.md) | The agent through a pause, and holes after a restore |
 | [peer-comparison](peer-comparison.md) | Comparing with Flink, Jet and a hand-written loop |
 | [placement](placement.md) | Placement and the delay budget |
 | [planted-bugs](planted-bugs.md) | Can the tests fail? |
@@ -59,6 +60,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [query-start](query-start.md) | What a query's start means |
 | [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
+| [request-memory](request-memory.md) | The memory of requests |
 | [result-time](result-time.md) | Result times and derived time columns |
 | [review-of-checks](review-of-checks.md) | Review of changed tests and checks |
 | [revision](revision.md) | Late input during an outage |

@@ -1,0 +1,38 @@
+# The memory of requests
+
+## Problem
+
+Limits counted bytes on the wire, and the heap holds objects.
+
+| Request | Why it ended a 256 MiB node |
+|---|---|
+| 600 segments per HTTP request, resent after each 503 of a 30 s split | Each segment was a pending object, a log entry and, at each resend, a comparison that visits the other 599. A cancelled segment stayed in the sender's map of receipts until the split ended. |
+| A 2.4 MB `INSERT`, 100,000 `CREATE STREAM`s | The lexer built every token first, at over 100 bytes each. |
+| 2,000 one-row segments of a table with 1,000 columns | Each segment had its own batch, with 16 slots per column. |
+| A 64 MiB message of the native protocol | It was buffered, copied and decoded before any limit applied. |
+
+## Decision
+
+1. **Reserve the heap size.** `MemoryBudget` is a share of the heap from which a request reserves its estimated size, or gets
+   `unavailable`. An idle budget admits any one request, so a request within its limits never fails for good. There are four: parsed HTTP requests and
+   responses, scripts, status requests, and partly received client messages. One common budget would let a script that waits for
+   the catalog refuse segments.
+2. **Merge.** The single-stream segments of a request that share a span and region travel as one. A refused merged segment is
+   bisected, so the error still names `segments[i]`. Sending the parts singly after a refusal would cost 30,000 log entries.
+3. **Keep nothing after a 503.** Cancelling removes a segment from every map. Joining a resend to its first attempt by a hash of the
+   body was considered and not built: it holds each request for the whole split, and a merged resend costs one comparison.
+4. **Lex lazily**, and limit statements, tokens, results and streams.
+
+## Limits of this design
+
+- The estimates are constants, not measurements of each object.
+- Segments that cannot be merged (unaligned spans, a table without a stream column, one native segment per stream) cost one log
+  entry each. An entry has a bit set as long as its stream's index, and a resend visits every entry of its span.
+- The number of queries and tables of a cluster is not bounded by the heap.
+
+## Tests
+
+| Test | At b29907f |
+|---|---|
+| `RequestMemoryTest`, all three, on a node process with 256 MiB | The node exits with `OutOfMemoryError` during a request |
+| `HttpApiTest.segmentsOfOneSpanKeepTheirOwnStreamsAndErrorPositions` | Guards the merge, which did not exist |
