@@ -84,12 +84,14 @@ class RequestMemoryTest {
         assertResponse(post("/v1/sql", "CREATE QUERY q AS SELECT " + "1,".repeat(4_000_000)), 413, "100000 tokens");
         assertResponse(post("/v1/sql", formatCreations(0, 100_000)), 413, "50000 statements");
         assertResponse(post("/v1/sql", "CREATE QUERY q AS SELECT 1;".repeat(2_001)), 413, "2000 statements");
-        for (String sql : List.of(formatCreations(0, 100_000), " ".repeat(9 << 20), " ".repeat(60 << 20))) {
+        for (String sql : List.of(formatCreations(0, 100_000), " ".repeat(17 << 20), " ".repeat(60 << 20))) {
             assertThatThrownBy(() -> client.executeSql(sql))
                     .isInstanceOfSatisfying(
                             AustralisException.class,
                             error -> assertThat(error.code()).isEqualTo(AustralisException.Code.LIMIT_EXCEEDED));
         }
+        assertThat(client.executeSql("/* é€" + " ".repeat((16 << 20) - 20) + "*/ SHOW TABLES"))
+                .hasSize(1);
         assertResponse(send(createRequest("/v1/status")), 200, "\"streams\":[]");
     }
 

@@ -9,7 +9,7 @@ import org.australis.core.value.Values;
 
 /** Splits SQL text into tokens. It drops whitespace, comments and a byte-order mark. */
 public final class Lexer {
-    private static final int MAX_TEXT_LENGTH = 8 << 20;
+    private static final int MAX_TEXT_LENGTH = 16 << 20;
     /** A parser may keep all tokens of a statement, at about 150 bytes each. */
     private static final int MAX_STATEMENT_TOKEN_COUNT = 100_000;
 
