@@ -94,7 +94,8 @@ public final class StreamAdministration {
                                     stream.start(),
                                     stream.start(),
                                     List.of(),
-List.of(), 0,
+                                    List.of(),
+                                    0,
                                     false,
                                     endpoint.environment().clock().wallNanos(),
                                     Timestamps.BEGINNING)))

@@ -67,7 +67,9 @@ public record ClusterStatus(
             List<Span> abandonedSpans,
             List<Span> laterSpans,
             long holeIdleNanos,
-            boolean sourceConnected, long clockTime, long refusedTime) {
+            boolean sourceConnected,
+            long clockTime,
+            long refusedTime) {
         /** Returns the end of the last committed span. */
         public long findLastBoundary() {
             return laterSpans.isEmpty()

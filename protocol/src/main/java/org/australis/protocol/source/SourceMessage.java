@@ -31,7 +31,8 @@ public sealed interface SourceMessage {
                         reader.readLong(),
                         reader.readLong(),
                         reader.readLong(),
-                        reader.readBytes(), reader.readBoolean());
+                        reader.readBytes(),
+                        reader.readBoolean());
             case HEARTBEAT ->
                 new Heartbeat(reader.readList(WireReader::readString), reader.readBoolean(), reader.readLong());
         };

@@ -34,6 +34,8 @@ public final class Chunk {
     private @Nullable ChunkSummary summary;
     private @Nullable AustralisException damage;
     private long indexPosition;
+    /** Of the last computation. It is kept while the chunk is sealed. */
+    private long streamSetBytes;
 
     private Chunk(Storage storage, String path, long firstIndex, long priorRowsEnd) {
         this.storage = storage;
@@ -151,6 +153,18 @@ public final class Chunk {
         return load().size();
     }
 
+    /** Returns the heap size of the stream sets of the loaded entries. */
+    long computeStreamSetBytes() {
+        if (summary == null || streamSetBytes == 0) {
+            streamSetBytes = entries.stream()
+                    .mapToLong(entry -> entry instanceof LogEntry.Segment segment
+                            ? segment.streams().size() / Byte.SIZE
+                            : 0)
+                    .sum();
+        }
+        return streamSetBytes;
+    }
+
     /** Returns the entries, loading the index if needed. */
     List<LogEntry> getEntries() {
         load();
@@ -193,6 +207,7 @@ public final class Chunk {
             throw exception;
         }
         summary = newSummary;
+        streamSetBytes = 0;
     }
 
     /** Removes the entries from {@code index} on, and unseals the chunk. Sync it and wait before appending. */

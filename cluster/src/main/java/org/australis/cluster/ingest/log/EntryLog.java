@@ -21,6 +21,8 @@ import org.australis.core.time.Timestamps;
 public final class EntryLog {
     private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
     private static final int MAX_LOADED_CHUNK_COUNT = 16;
+    /** An entry's stream set has a bit for each stream before its last, so an index may take up to 32 MiB. */
+    private static final long MAX_LOADED_STREAM_SET_BYTES = 32 << 20;
 
     /** Receives segments. */
     public interface SegmentVisitor {
@@ -312,8 +314,15 @@ public final class EntryLog {
         Chunk chunk = Objects.requireNonNull(chunks.floorEntry(index), "the log lacks the index")
                 .getValue();
         if (chunk.getSummary() != null) {
+            boolean wasLoaded = loadedChunks.contains(chunk);
             loadedChunks.addLast(chunk);
-            if (loadedChunks.size() > MAX_LOADED_CHUNK_COUNT) {
+            while (!wasLoaded
+                    && (loadedChunks.size() > MAX_LOADED_CHUNK_COUNT
+                            || loadedChunks.stream()
+                                            .limit(loadedChunks.size() - 1L)
+                                            .mapToLong(Chunk::computeStreamSetBytes)
+                                            .sum()
+                                    > MAX_LOADED_STREAM_SET_BYTES)) {
                 loadedChunks.removeFirst().unload();
             }
         }

@@ -61,7 +61,7 @@ public final class StreamCoordinator {
                     stream.getAbandonedSpans().toList(),
                     stream.getCoverage().intersect(stream.getCoverage().getFrontier(), Timestamps.END),
                     store.getView().getHoleIdleNanos(index),
-                                        isSourceConnected.test(index),
+                    isSourceConnected.test(index),
                     clockTime,
                     getRefusedTime.applyAsLong(index)));
         }
