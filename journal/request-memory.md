@@ -22,6 +22,26 @@ Limits counted bytes on the wire, and the heap holds objects.
 3. **Keep nothing after a 503.** Cancelling removes a segment from every map. Joining a resend to its first attempt by a hash of the
    body was considered and not built: it holds each request for the whole split, and a merged resend costs one comparison.
 4. **Lex lazily**, and limit statements, tokens, results and streams.
+5. **Bound the log's loaded indexes in bytes.** With one native segment for each of 30,000 streams, their bit sets took 142 MB of a
+   live heap of 196 MB. They now take 55 MB of 108 MB, and a round of 30,000 segments takes about as long as before.
+
+## Measurements
+
+Single runs on a loaded machine, so the times show only the order of magnitude. One node with a heap of 256 MiB:
+
+| Load | Result |
+|---|---|
+| 65,536 streams, a query, `status` and `SHOW STREAMS` | 82 MB live. This is the limit on streams. |
+| 2,000 `CREATE QUERY` in one script | 5.5 s, 42 MB live |
+| Eight clients that each send two 16 MB segments at once | All acknowledged, but after 50 s: a connection whose message does not fit the budget is closed, and backs off |
+
+Six nodes, 600 streams, five HTTP requests per second, each resent after a 503, and a split of 30 s:
+
+| Segments of a request | Stable again after healing |
+|---|---|
+| One for all streams | 0.5 s |
+| One per stream | 0.4 s. At b29907f both ingest nodes exhausted their heap. |
+| One per stream, with 600 different spans, so that none is merged | 12.5 s |
 
 ## Limits of this design
 

@@ -11,7 +11,7 @@ import org.australis.core.time.Timestamps;
  *
  * @param boundary the end of the last span that is committed or that a spool knows of
  * @param presentSpans the committed spans and those of spooled segments
- * @param abandonedSpans the present spans in which the record can have no row
+ * @param abandonedSpans the spans in which the record can have no row, apart from those of spooled segments
  * @param hasSpool whether a spool knows the stream, so that each missing span was once sent and may have had rows
  */
 record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, boolean hasSpool) {

@@ -91,6 +91,8 @@ final class SpoolRecovery implements AutoCloseable {
         SpanSet abandonedSpans = new SpanSet();
         abandonedSpans.add(Timestamps.BEGINNING, description.start());
         status.abandonedSpans().forEach(span -> abandonedSpans.add(span.from(), span.to()));
+        // A recovered segment stores its own abandoned rows.
+        pendingSpans.getOrDefault(stream, List.of()).forEach(span -> abandonedSpans.remove(span.from(), span.to()));
         return new ResumePoint(
                 Math.max(status.findLastBoundary(), boundaries.getOrDefault(stream, Timestamps.BEGINNING)),
                 presentSpans,
