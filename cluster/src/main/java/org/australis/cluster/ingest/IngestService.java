@@ -179,6 +179,7 @@ public final class IngestService implements LocalPartitions {
             PartitionEntry entry = partition.getMember().getEntry();
             if (entry.listHolders().contains(endpoint.name())) {
                 partition.poll();
+                reopenIfDamaged(partition);
             } else {
                 LOG.info("Deleting the copy of {}: the members {} have its history", entry.id(), entry.members());
                 entries.put(entry.id(), entry);
@@ -186,6 +187,22 @@ public final class IngestService implements LocalPartitions {
                 partition.close();
                 directories.deleteCopy(entry.id());
             }
+        }
+    }
+
+    /** Recovers as after a restart: the copy keeps its intact prefix, is no longer trusted, and gets the rest from a peer. */
+    private void reopenIfDamaged(HostedPartition partition) {
+        PartitionEntry entry = partition.getMember().getEntry();
+        if (entry.members().size() > 1 && partition.getMember().getStore().hasDamagedTail()) {
+            LOG.warn("Reopening the copy of {}: a read has found damage in its newest entries", entry.id());
+            entries.put(entry.id(), entry);
+            partitions.remove(entry.id());
+            partition.close();
+            openPartition(
+                    catalog.getSnapshot()
+                            .get(TableEntry.KIND, entry.id().table())
+                            .definition(),
+                    entry);
         }
     }
 

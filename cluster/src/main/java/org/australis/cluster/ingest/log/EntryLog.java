@@ -185,6 +185,13 @@ public final class EntryLog {
         }
     }
 
+    /** Returns whether a read has found damage in a chunk that {@link #removeDamagedChunks} keeps for {@code maxIndex}. */
+    public boolean hasDamagedTail(long maxIndex) {
+        long firstIndex =
+                Math.min(activeChunk.getFirstIndex(), Objects.requireNonNullElse(chunks.floorKey(maxIndex + 1), 0L));
+        return chunks.tailMap(firstIndex).values().stream().anyMatch(chunk -> chunk.getDamage() != null);
+    }
+
     /** Returns the end of the rows of the oldest chunks that lie wholly before {@code time}, or {@code BEGINNING}. */
     public long findTrimmableEnd(long time) {
         long end = Timestamps.BEGINNING;

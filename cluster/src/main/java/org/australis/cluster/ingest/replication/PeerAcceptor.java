@@ -21,6 +21,7 @@ public final class PeerAcceptor implements SessionHandler {
 
     private final Directory directory;
     private @Nullable PartitionId id;
+    private @Nullable Member sessionMember;
     private long nextHistoryIndex;
     private long endHistoryIndex;
 
@@ -42,10 +43,11 @@ public final class PeerAcceptor implements SessionHandler {
         Member member = findMember();
         if (message instanceof PeerMessage.FetchHistory request) {
             startHistory(session, member, request);
-        } else if (member != null) {
+        } else if (member != null && (sessionMember == null || sessionMember.equals(member))) {
+            sessionMember = member;
             member.handleMessage(session, message);
         } else {
-            // This node does not know the table yet. The peer opens a new session.
+            // This node does not know the table yet, or has reopened its copy. The peer opens a new session.
             session.close();
         }
     }

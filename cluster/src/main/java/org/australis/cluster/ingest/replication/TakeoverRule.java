@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.replication;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.australis.cluster.metadata.PartitionEntry;
@@ -26,7 +27,7 @@ final class TakeoverRule {
                     .filter(status -> status != null && status.lastPosition().compareTo(own.lastPosition()) <= 0)
                     .toList();
             if (set.epoch() >= own.lastPosition().term().epoch()
-                    && (witnesses.size() < set.members().size() || hasOnlyDamagedCopies(witnesses))
+                    && (witnesses.size() < set.members().size() || hasLostAllCopies(witnesses, statuses.values()))
                     && witnesses.stream().noneMatch(Probes.Status::trusted)) {
                 return false;
             }
@@ -34,11 +35,15 @@ final class TakeoverRule {
         return true;
     }
 
-    /** The rule of all members assumes one intact copy. A damaged one is known not to be it, as is an empty one beside it. */
-    private static boolean hasOnlyDamagedCopies(List<Probes.Status> witnesses) {
-        return witnesses.stream().anyMatch(Probes.Status::damaged)
-                && witnesses.stream()
-                        .allMatch(status ->
-                                status.damaged() || status.lastPosition().index() == 0);
+    /**
+     * The rule of all members assumes one intact copy. A damaged one is known not to be it, as is an empty one beside it,
+     * unless a holder of an earlier set is intact: the newcomers of a set that has committed nothing are empty too.
+     */
+    private static boolean hasLostAllCopies(List<Probes.Status> witnesses, Collection<Probes.Status> holders) {
+        return witnesses.stream().allMatch(Probes.Status::damaged)
+                || (witnesses.stream().anyMatch(Probes.Status::damaged)
+                        && holders.stream()
+                                .allMatch(status -> status.damaged()
+                                        || status.lastPosition().index() == 0));
     }
 }

@@ -41,6 +41,7 @@ public final class PartitionStore {
     private PartitionState logged;
     private @Nullable StreamColumns columns;
     private long checkpointIndex;
+    private int pendingFlushCount;
 
     /** Opens or creates the copy in {@code directory}. Call {@link #flush} and wait for it before appending. */
     public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
@@ -215,7 +216,11 @@ public final class PartitionStore {
 
     /** Calls back when the log and a checkpoint are durable. */
     public void flush(Runnable callback) {
-        log.sync(() -> writeCheckpoint(callback));
+        pendingFlushCount++;
+        log.sync(() -> {
+            pendingFlushCount--;
+            writeCheckpoint(callback);
+        });
     }
 
     /** Writes a checkpoint if there is progress, and deletes the oldest rows before {@code time} that one covers. */
@@ -229,6 +234,15 @@ public final class PartitionStore {
     /** Drops the committed chunks in which a read has found damage. The caller must copy them from another member. */
     public void removeDamagedChunks() {
         log.removeDamagedChunks(checkpointIndex);
+    }
+
+    /**
+     * Returns whether a read has found damage that only opening the copy again removes. It is false during a flush, whose
+     * truncation would otherwise complete after that.
+     */
+    public boolean hasDamagedTail() {
+        return pendingFlushCount == 0
+                && (log.hasDamagedTail(checkpointIndex) || offers.getLog().hasDamagedTail(0));
     }
 
     /** Returns whether the log has the same rows in {@code part} as {@code segment} has. */
