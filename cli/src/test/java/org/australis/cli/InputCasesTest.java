@@ -28,6 +28,10 @@ class InputCasesTest {
     @CsvSource(delimiter = '|', textBlock = """
             coordinate-units.csv          | 12d30m00s,12.5,12.5 02h30m00s,37.5,37.5
             quoted-whitespace.ecsv        | 412.5,true 26.8,false
+            nested-field.jsonl            | 2027-01-08T00:00:01Z,83.63
+            indented-notice.json          | 2027-01-08T00:00:01Z,412.5
+            unicode-minus.csv             | 2027-01-08T00:00:01Z,-45.1764
+            keys-differ-by-case.jsonl     | 2027-01-08T00:00:01Z,22.0
             wide-decimal.csv              | 0.0000000000030,122826.5000000000032
             repeated-commented-header.tsv | 2027-01-08T06:00:00Z,6.5 2027-01-08T12:00:00Z,7.5
             """)
@@ -38,6 +42,7 @@ class InputCasesTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             integer-to-timestamp.jsonl | TO_TIMESTAMP
+            schema-registry-prefix.bin | 5-byte prefix of a Kafka schema registry
             set-compares-text.csv      | CAST
             """)
     void failsWithExpectedMessage(String filename, String expectedMessage) {
@@ -71,6 +76,22 @@ class InputCasesTest {
                             .output())
                     .isEqualTo("ts,v\n2027-01-01T00:00:00Z," + expected + "\n");
         }
+    }
+
+    @Test
+    void setReadsFieldsOfAParquetStruct() throws Exception {
+        Path file = directory.resolve("hits.parquet");
+        DuckDb.executeSql("""
+                COPY (SELECT DATE '2027-01-01' + CAST(i AS INT) AS ts,
+                             CASE WHEN i <> 1 THEN {'ids': [i], 'sky': {'decl': -1.5, 'RA': i + 0.5}} END AS candidate
+                      FROM range(3) r(i)) TO '%s'""".formatted(file));
+        Path script = writeScript(
+                "CREATE TABLE hits (ts TIMESTAMP(6), ra DOUBLE, decl DOUBLE)"
+                        + " WITH (set = 'ra = candidate.sky.ra, decl = candidate.sky.decl'); CREATE QUERY q AS SELECT ra, decl FROM hits");
+        assertThat(CommandResult.runCommand("run", "-f", script, "--input", "hits=" + file)
+                        .assertSuccess()
+                        .output())
+                .isEqualTo("ra,decl\n0.5,-1.5\n,\n2.5,-1.5\n");
     }
 
     @Test

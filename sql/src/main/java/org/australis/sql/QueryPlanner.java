@@ -21,6 +21,7 @@ import org.australis.sql.bind.ExpressionBinder;
 import org.australis.sql.bind.NameResolver;
 import org.australis.sql.catalog.SqlCatalog;
 import org.australis.sql.logical.Expressions;
+import org.australis.sql.logical.Literals;
 import org.australis.sql.logical.Types;
 import org.australis.sql.physical.OperatorPlanner;
 import org.australis.sql.physical.OperatorTree;
@@ -59,7 +60,26 @@ public final class QueryPlanner {
         boolean mayTruncate =
                 Types.isInteger(resultType) && Types.isNumeric(value.type()) && !Types.isInteger(value.type());
         Expression source = mayTruncate ? Types.castValue(value, DataType.VARCHAR) : rounded;
-        return expression.start().locateErrors(() -> Types.castValue(source, resultType));
+        return acceptMinusSign(expression.start().locateErrors(() -> Types.castValue(source, resultType)));
+    }
+
+    /** Makes each cast of text to a number read U+2212, the minus sign of typeset tables. */
+    private static Expression acceptMinusSign(Expression expression) {
+        if (!(expression instanceof Expression.Call call)) {
+            return expression;
+        }
+        boolean castsToNumber = call.function() == ScalarFunction.CAST && Types.isNumeric(call.type());
+        return Expressions.mapArguments(
+                call,
+                argument -> castsToNumber && argument.type().kind() == DataType.Kind.VARCHAR
+                        ? new Expression.Call(
+                                ScalarFunction.REPLACE,
+                                List.of(
+                                        acceptMinusSign(argument),
+                                        Literals.createText("\u2212"),
+                                        Literals.createText("-")),
+                                argument.type())
+                        : acceptMinusSign(argument));
     }
 
     /** Reports the engine's own limits now, and not when a node starts a fragment of the stored plan. */

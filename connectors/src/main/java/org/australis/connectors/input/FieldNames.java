@@ -1,6 +1,6 @@
 package org.australis.connectors.input;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +15,8 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
 import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.Token;
+import org.australis.sql.syntax.TokenCursor;
 
 /** The names of the fields of an input. A name matches whatever its letter case, with spaces or hyphens for underscores. */
 final class FieldNames {
@@ -22,7 +24,6 @@ final class FieldNames {
     static final String SKIPPED = "_";
 
     private static final Pattern WORD_SEPARATORS = Pattern.compile("[\\h_-]+");
-    private static final Pattern NON_IDENTIFIER = Pattern.compile("[^\\p{L}\\p{N}_]+");
 
     private final List<String> names;
     private final Map<String, Integer> indexes = new HashMap<>();
@@ -83,28 +84,45 @@ final class FieldNames {
                 + "'; its fields are " + this + ". Rename the field, or assign the column with the set option";
     }
 
-    /** Returns the fields that a column or a word of a {@code set} expression names. */
-    List<String> listUsedFields(TableDefinition table, InputLayout layout) {
-        FieldNames usedNames = new FieldNames(Stream.concat(
-                        table.schema().fields().stream().map(Field::name).filter(name -> !layout.isAssigned(name)),
-                        layout.assignments().values().stream().flatMap(FieldNames::listWords))
-                .toList());
-        return names.stream().filter(name -> usedNames.findIndex(name) >= 0).toList();
-    }
-
-    /** Returns the fields that a word of a {@code set} expression names. */
-    List<String> listExpressionFields(InputLayout layout) {
-        FieldNames words = new FieldNames(layout.assignments().values().stream()
-                .flatMap(FieldNames::listWords)
-                .toList());
-        return names.stream().filter(name -> words.findIndex(name) >= 0).toList();
-    }
-
-    /** The parts between quote characters include every quoted identifier. */
-    private static Stream<String> listWords(SqlText expression) {
+    /** Returns the names of the unassigned columns and the identifiers of the {@code set} expressions, as they are spelled. */
+    static List<String> listReferencedNames(TableDefinition table, InputLayout layout) {
         return Stream.concat(
-                NON_IDENTIFIER.splitAsStream(expression.text()),
-                Arrays.stream(expression.text().split("[\"`]")));
+                        table.schema().fields().stream().map(Field::name).filter(name -> !layout.isAssigned(name)),
+                        listIdentifiers(layout).stream())
+                .toList();
+    }
+
+    /** Returns the fields that a column or a {@code set} expression names. */
+    List<String> listUsedFields(TableDefinition table, InputLayout layout) {
+        return listFieldsNamed(listReferencedNames(table, layout));
+    }
+
+    /** Returns the fields that a {@code set} expression names. */
+    List<String> listExpressionFields(InputLayout layout) {
+        return listFieldsNamed(listIdentifiers(layout));
+    }
+
+    private List<String> listFieldsNamed(List<String> referencedNames) {
+        FieldNames referenced = new FieldNames(referencedNames);
+        return names.stream().filter(name -> referenced.findIndex(name) >= 0).toList();
+    }
+
+    /** A path such as {@code candidate.ra} is one identifier. Keywords and function names are listed too. */
+    private static List<String> listIdentifiers(InputLayout layout) {
+        List<String> identifiers = new ArrayList<>();
+        for (SqlText expression : layout.assignments().values()) {
+            for (TokenCursor cursor = new TokenCursor(expression); !cursor.isAtEnd(); ) {
+                Token token = cursor.readToken();
+                if (token.isIdentifier()) {
+                    StringBuilder path = new StringBuilder(token.text());
+                    while (cursor.acceptTokens(".")) {
+                        path.append('.').append(cursor.readToken().text());
+                    }
+                    identifiers.add(path.toString());
+                }
+            }
+        }
+        return identifiers;
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeaderReader {
     private static final int MAX_TITLE_LINE_COUNT = 100;
+    private static final String AVRO_MAGIC = "Obj\1";
 
     private final Input input;
     private final TableDefinition table;
@@ -46,20 +47,25 @@ final class HeaderReader {
             if (text.isEmpty()) {
                 continue;
             }
+            if (text.startsWith(AVRO_MAGIC)) {
+                throw input.createError(
+                        line.lineNumber(),
+                        "the file is Avro, which is not supported; convert it to JSON Lines or Parquet");
+            }
             if (text.indexOf('\0') >= 0) {
                 throw input.createError(
                         line.lineNumber(),
                         text.startsWith(ParquetInput.MAGIC)
                                 ? "Parquet can be read only from a complete, regular file"
-                                : TextRecord.ENCODING_CAUSE
-                                        + " (it has NUL bytes, as UTF-16, compressed and spreadsheet files do)");
+                                : line.describeEncodingError());
             }
             String comment = layout.findCommentText(text);
             if (!layout.isComment(text)
                     && text.startsWith("{")
                     && titleLines.stream().noneMatch(HeaderReader::mayBeJson)) {
-                lines.unreadLine(line);
-                return new JsonLinesFormat(table, layout, text);
+                TextRecord object = lines.readIndentedObjectsFrom(line);
+                lines.unreadLine(object);
+                return new JsonLinesFormat(table, layout, object.text());
             }
             if (!layout.fieldNames().isEmpty()) {
                 if (!layout.isComment(text) && !text.matches("[,;|\\s]*")) {

@@ -9,11 +9,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
@@ -22,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One JSON object per line. An absent key is NULL, and an unknown key is ignored. An object that has both is refused,
- * since the key may be a misspelling, unless the {@code columns} option lists the keys to read.
+ * since the key may be a misspelling, unless the {@code columns} option lists the keys to read. The key of a
+ * nested member is its path, such as {@code candidate.ra}.
  */
 final class JsonLinesFormat implements RecordFormat {
     static final JsonFactory JSON = JsonFactory.builder()
@@ -30,16 +34,24 @@ final class JsonLinesFormat implements RecordFormat {
             .build();
 
     private final FieldNames names;
-    private final Map<String, Integer> indexesByExactName = new HashMap<>();
     private final int[] expectedFields;
+
+    /** The field of a known spelling of a key, or -1 for one that differs from a field's own key only by letter case. */
+    private final Map<String, Integer> indexesByExactName = new HashMap<>();
+
+    /** The normalized paths of the objects that contain a field. */
+    private final Set<String> parentPaths = new HashSet<>();
 
     /** @param firstRecord supplies the keys that {@code set} expressions can read besides the table's columns */
     JsonLinesFormat(TableDefinition table, InputLayout layout, String firstRecord) {
+        List<String> referencedNames = FieldNames.listReferencedNames(table, layout);
+        referencedNames.forEach(this::addParentPaths);
+        List<String> keys = listKeys(firstRecord);
+        removeOtherSpellings(keys, referencedNames);
         Map<String, String> fieldNames = new LinkedHashMap<>();
         Consumer<String> addField = name -> fieldNames.putIfAbsent(FieldNames.normalizeName(name), name);
         List<String> optionalNames = new ArrayList<>();
         if (layout.fieldNames().isEmpty()) {
-            List<String> keys = listKeys(firstRecord);
             table.schema().fields().forEach(column -> keys.add(column.name()));
             new FieldNames(keys).listUsedFields(table, layout).forEach(addField);
             IntStream.of(table.streamColumn(), table.siteColumn())
@@ -56,7 +68,7 @@ final class JsonLinesFormat implements RecordFormat {
                 .filter(index -> optionalFields.findIndex(names.getName(index)) < 0)
                 .filter(index -> !names.getName(index).equals(FieldNames.SKIPPED))
                 .toArray();
-        fieldNames.values().forEach(name -> indexesByExactName.put(name, names.findIndex(name)));
+        fieldNames.values().forEach(name -> indexesByExactName.putIfAbsent(name, names.findIndex(name)));
     }
 
     /** Reads exactly the keys {@code fieldNames}, all of which are optional. */
@@ -71,20 +83,41 @@ final class JsonLinesFormat implements RecordFormat {
         return names;
     }
 
+    /** Returns the index of the field that the member at {@code path} supplies, or -1. */
+    int findField(String path) {
+        Integer exactIndex = indexesByExactName.get(path);
+        return exactIndex != null ? exactIndex : names.findIndex(path);
+    }
+
+    /** Returns whether the object at {@code path} may contain a field. */
+    boolean isParent(String path) {
+        return !parentPaths.isEmpty() && parentPaths.contains(FieldNames.normalizeName(path));
+    }
+
     @Override
     public @Nullable String[] parseFields(String text) {
         @Nullable String[] values = new String[names.size()];
+        @Nullable String[] keys = new String[names.size()];
         boolean[] present = new boolean[names.size()];
         List<String> unknownKeys = new ArrayList<>();
-        readMembers(text, (key, value) -> {
-            Integer exactIndex = indexesByExactName.get(key);
-            int index = exactIndex != null ? exactIndex : names.findIndex(key);
+        readObject(text, (key, value) -> {
+            int index = findField(key);
+            if (value == null && isParent(key)) {
+                String prefix = FieldNames.normalizeName(key) + ".";
+                for (int field = 0; field < present.length; field++) {
+                    present[field] |=
+                            FieldNames.normalizeName(names.getName(field)).startsWith(prefix);
+                }
+            }
             if (index < 0) {
-                unknownKeys.add(key);
-            } else if (present[index]) {
-                throw AustralisException.invalid("the object has the key " + Values.quoteText(key) + " twice");
+                if (!isParent(key) || (value != null && !value.startsWith("{"))) {
+                    unknownKeys.add(key);
+                }
+            } else if (keys[index] != null) {
+                throw createDuplicateError(keys[index], key, index);
             } else {
                 present[index] = true;
+                keys[index] = key;
                 values[index] = value;
             }
         });
@@ -112,34 +145,67 @@ final class JsonLinesFormat implements RecordFormat {
         return false;
     }
 
+    /** Returns the opening braces of {@code line} minus its closing ones, outside strings. */
+    static int computeDepthChange(String line) {
+        int change = 0;
+        boolean isInString = false;
+        for (int index = 0; index < line.length(); index++) {
+            switch (line.charAt(index)) {
+                case '\\' -> index++;
+                case '"' -> isInString = !isInString;
+                case '{' -> change += isInString ? 0 : 1;
+                case '}' -> change -= isInString ? 0 : 1;
+                default -> {}
+            }
+        }
+        return change;
+    }
+
+    private AustralisException createDuplicateError(String firstKey, String secondKey, int field) {
+        return AustralisException.invalid(
+                firstKey.equals(secondKey)
+                        ? "the object has the key " + Values.quoteText(firstKey) + " twice"
+                        : "the keys " + Values.quoteText(firstKey) + " and " + Values.quoteText(secondKey)
+                                + " both match the field " + Values.quoteText(names.getName(field)));
+    }
+
+    private void addParentPaths(String path) {
+        for (int end = path.indexOf('.'); end >= 0; end = path.indexOf('.', end + 1)) {
+            parentPaths.add(FieldNames.normalizeName(path.substring(0, end)));
+        }
+    }
+
+    /** If a name is referenced in one spelling, and {@code keys} has that spelling, its other spellings are other members. */
+    private void removeOtherSpellings(List<String> keys, List<String> referencedNames) {
+        Map<String, Set<String>> spellingsByName =
+                referencedNames.stream().collect(Collectors.groupingBy(FieldNames::normalizeName, Collectors.toSet()));
+        Set<String> exactKeys = Set.copyOf(keys);
+        for (String key : exactKeys) {
+            Set<String> spellings = spellingsByName.getOrDefault(FieldNames.normalizeName(key), Set.of());
+            if (spellings.size() == 1 && !spellings.contains(key) && exactKeys.containsAll(spellings)) {
+                indexesByExactName.put(key, -1);
+            }
+        }
+        keys.removeIf(indexesByExactName::containsKey);
+    }
+
     /** A malformed record yields the keys before the error. It is rejected when it is converted. */
-    private static List<String> listKeys(String text) {
+    private List<String> listKeys(String text) {
         List<String> keys = new ArrayList<>();
         try {
-            readMembers(text, (key, _) -> keys.add(key));
+            readObject(text, (key, _) -> keys.add(key));
             return keys;
         } catch (AustralisException malformedRecord) {
             return keys;
         }
     }
 
-    /** Numbers keep their text, so no digit is lost. An array or object is passed as its JSON text. */
-    private static void readMembers(String text, BiConsumer<String, @Nullable String> consumer) {
+    private void readObject(String text, BiConsumer<String, @Nullable String> consumer) {
         try (JsonParser parser = JSON.createParser(text.toCharArray())) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw AustralisException.invalid("expected one JSON object per line");
             }
-            for (String key; (key = parser.nextFieldName()) != null; ) {
-                JsonToken token = parser.nextToken();
-                if (token.isStructStart()) {
-                    int start = (int) parser.currentTokenLocation().getCharOffset();
-                    parser.skipChildren();
-                    consumer.accept(key, text.substring(start, (int)
-                            parser.currentLocation().getCharOffset()));
-                } else {
-                    consumer.accept(key, token == JsonToken.VALUE_NULL ? null : parser.getText());
-                }
-            }
+            readMembers(parser, text, "", consumer);
             if (parser.nextToken() != null) {
                 throw AustralisException.invalid("expected one JSON object per line, but more follows the first");
             }
@@ -147,6 +213,31 @@ final class JsonLinesFormat implements RecordFormat {
             throw AustralisException.invalid("expected one JSON object per line: " + exception.getOriginalMessage());
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
+        }
+    }
+
+    /**
+     * Passes the path and the value of each member. Numbers keep their text, so no digit is lost. An array or object is passed
+     * as its JSON text, after its own members if it is a parent.
+     */
+    private void readMembers(
+            JsonParser parser, String text, String prefix, BiConsumer<String, @Nullable String> consumer)
+            throws IOException {
+        for (String key; (key = parser.nextFieldName()) != null; ) {
+            String path = prefix.concat(key);
+            JsonToken token = parser.nextToken();
+            if (token.isStructStart()) {
+                int start = (int) parser.currentTokenLocation().getCharOffset();
+                if (token == JsonToken.START_OBJECT && isParent(path)) {
+                    readMembers(parser, text, path + ".", consumer);
+                } else {
+                    parser.skipChildren();
+                }
+                consumer.accept(path, text.substring(start, (int)
+                        parser.currentLocation().getCharOffset()));
+            } else {
+                consumer.accept(path, token == JsonToken.VALUE_NULL ? null : parser.getText());
+            }
         }
     }
 }

@@ -11,6 +11,16 @@ final class JsonScanner implements BlockScanner {
     private final JsonLinesFormat format;
     private final NullMarker nullMarker;
 
+    /** What the format says about one path, cached for a block. {@code prefix} begins the paths of its {@code children}. */
+    private record Member(int field, boolean isParent, String prefix, Map<String, Member> children) {}
+
+    /** The result of scanning an object's members. */
+    private enum Outcome {
+        KNOWN_KEYS,
+        UNKNOWN_KEY,
+        UNSUPPORTED
+    }
+
     /** The text of the parser's current token. */
     private static final class TokenText implements CharSequence {
         char[] characters = {};
@@ -48,13 +58,13 @@ final class JsonScanner implements BlockScanner {
         if (!lines.isValidText()) {
             return false;
         }
-        Map<String, Integer> indexesByKey = new HashMap<>();
+        Member root = new Member(-1, true, "", new HashMap<>());
         TokenText text = new TokenText();
         try (JsonParser parser = JsonLinesFormat.JSON.createParser(lines.bytes)) {
             for (int line = 0; line < lines.size(); line++) {
                 if (parser.nextToken() != JsonToken.START_OBJECT
                         || parser.currentTokenLocation().getByteOffset() < lines.getStart(line)
-                        || !scanMembers(parser, indexesByKey, text, assembler)
+                        || !scanObject(parser, root, text, assembler)
                         || parser.currentTokenLocation().getByteOffset() >= lines.getEnd(line)) {
                     return false;
                 }
@@ -65,23 +75,42 @@ final class JsonScanner implements BlockScanner {
         }
     }
 
-    private boolean scanMembers(
-            JsonParser parser, Map<String, Integer> indexesByKey, TokenText text, RowAssembler assembler)
+    private boolean scanObject(JsonParser parser, Member root, TokenText text, RowAssembler assembler)
             throws IOException {
         boolean[] present = new boolean[format.getFieldNames().size()];
-        boolean hasUnknownKey = false;
-        for (String key; (key = parser.nextFieldName()) != null; ) {
-            Integer field = indexesByKey.get(key);
-            if (field == null) {
-                field = format.getFieldNames().findIndex(key);
-                indexesByKey.put(key, field);
+        Outcome outcome = scanMembers(parser, root, present, text, assembler);
+        for (int field = 0; field < present.length; field++) {
+            if (!present[field]) {
+                assembler.appendText(field, null);
             }
+        }
+        return outcome == Outcome.KNOWN_KEYS || (outcome == Outcome.UNKNOWN_KEY && format.findAbsentField(present) < 0);
+    }
+
+    private Outcome scanMembers(
+            JsonParser parser, Member object, boolean[] present, TokenText text, RowAssembler assembler)
+            throws IOException {
+        Outcome outcome = Outcome.KNOWN_KEYS;
+        for (String key; (key = parser.nextFieldName()) != null; ) {
+            Member member = object.children().get(key);
+            if (member == null) {
+                String path = object.prefix() + key;
+                member = new Member(format.findField(path), format.isParent(path), path + ".", new HashMap<>());
+                object.children().put(key, member);
+            }
+            int field = member.field();
             JsonToken token = parser.nextToken();
-            if (field < 0) {
-                hasUnknownKey = true;
+            if (field < 0 && member.isParent() && token == JsonToken.START_OBJECT) {
+                Outcome nested = scanMembers(parser, member, present, text, assembler);
+                if (nested == Outcome.UNSUPPORTED) {
+                    return nested;
+                }
+                outcome = nested == Outcome.UNKNOWN_KEY ? nested : outcome;
+            } else if (field < 0) {
+                outcome = Outcome.UNKNOWN_KEY;
                 parser.skipChildren();
             } else if (present[field] || token.isStructStart()) {
-                return false;
+                return Outcome.UNSUPPORTED;
             } else {
                 present[field] = true;
                 text.characters = parser.getTextCharacters();
@@ -91,11 +120,6 @@ final class JsonScanner implements BlockScanner {
                 assembler.appendText(field, isNull ? null : text);
             }
         }
-        for (int field = 0; field < present.length; field++) {
-            if (!present[field]) {
-                assembler.appendText(field, null);
-            }
-        }
-        return !hasUnknownKey || format.findAbsentField(present) < 0;
+        return outcome;
     }
 }

@@ -34,6 +34,8 @@ final class LineReader {
 
     private boolean afterCarriageReturn;
     private boolean ended;
+    private boolean joinsObjects;
+    private boolean isInsideObject;
     private @Nullable TextRecord unreadLine;
 
     /** Markers go to {@code markerConsumer}, and are not returned. */
@@ -44,9 +46,45 @@ final class LineReader {
         this.markerConsumer = markerConsumer;
     }
 
-    /** Returns the next line, or null at the end of the input. */
+    /** Returns the next line or indented object, or null at the end of the input. */
     @Nullable
     TextRecord readLine() throws IOException {
+        TextRecord line = readSingleLine();
+        return joinsObjects && line != null && line.text().strip().equals("{") ? readIndentedObject(line) : line;
+    }
+
+    /** If {@code first} is a lone opening brace, returns its whole object, and later such objects are returned as one line too. */
+    TextRecord readIndentedObjectsFrom(TextRecord first) throws IOException {
+        joinsObjects = first.text().strip().equals("{");
+        return joinsObjects ? readIndentedObject(first) : first;
+    }
+
+    /** Returns whether some, but not all, lines of an indented object have been read. */
+    boolean isInsideObject() {
+        return isInsideObject;
+    }
+
+    /** An unclosed object fails the whole input, since the records after it cannot be told apart. */
+    private TextRecord readIndentedObject(TextRecord first) throws IOException {
+        isInsideObject = true;
+        StringBuilder text = new StringBuilder(first.text());
+        boolean validUtf8 = first.validUtf8();
+        for (int depth = 1; depth > 0; ) {
+            TextRecord line = text.length() <= MAX_RECORD_BYTES ? readLineOrMarker() : null;
+            if (line == null || markers.isMarker(line)) {
+                throw input.createError(
+                        first.lineNumber(),
+                        "the indented object has no closing brace within " + MAX_RECORD_BYTES + " bytes");
+            }
+            text.append('\n').append(line.text());
+            validUtf8 &= line.validUtf8();
+            depth += JsonLinesFormat.computeDepthChange(line.text());
+        }
+        isInsideObject = false;
+        return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
+    }
+
+    private @Nullable TextRecord readSingleLine() throws IOException {
         TextRecord line = unreadLine != null ? unreadLine : readLineOrMarker();
         unreadLine = null;
         while (line != null && markers.isMarker(line)) {
@@ -80,7 +118,7 @@ final class LineReader {
      */
     @Nullable
     LineBlock readBlock(@Nullable HeaderTracker headers) throws IOException {
-        if (unreadLine != null || lineCount < nextBlockLineCount) {
+        if (unreadLine != null || joinsObjects || lineCount < nextBlockLineCount) {
             return null;
         }
         skipLineFeed();

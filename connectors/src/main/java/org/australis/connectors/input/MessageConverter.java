@@ -4,11 +4,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the records of one Kafka partition, each of which is a JSON object or a marker. One thread may call it. */
 public final class MessageConverter {
+    private static final int REGISTRY_PREFIX_LENGTH = 5;
+
     private final Input input;
     private final ConversionRules rules;
     private final MarkerConverter markers;
@@ -39,6 +42,7 @@ public final class MessageConverter {
         }
         if (converter == null) {
             converter = joinValues(values, offsets).stream()
+                    .filter(TextRecord::validUtf8)
                     .map(TextRecord::text)
                     .filter(rules.layout()::isRecord)
                     .findFirst()
@@ -47,16 +51,36 @@ public final class MessageConverter {
                     .orElse(null);
         }
         RecordConverter current = converter;
-        return () -> current == null ? RowChunk.EMPTY : current.convertLines(joinValues(values, offsets));
+        return () -> current == null
+                ? rejectBinaryValues(joinValues(values, offsets))
+                : current.convertLines(joinValues(values, offsets));
+    }
+
+    /** A value that is not text does not supply the keys, so the values before the first JSON object have no converter. */
+    private RowChunk rejectBinaryValues(List<TextRecord> records) {
+        List<Rejection> rejections = records.stream()
+                .filter(value -> !value.validUtf8() && rules.layout().isRecord(value.text()))
+                .map(value -> new Rejection(
+                        input.name(), value.lineNumber(), null, value.describeEncodingError(), value.text()))
+                .toList();
+        return new RowChunk(input.name(), Batch.EMPTY, List.of(), rejections);
+    }
+
+    /** Returns the length of the schema registry's prefix, a zero byte and a 32-bit schema id, if a JSON object follows it. */
+    private static int findPrefixLength(byte[] value) {
+        return value.length > REGISTRY_PREFIX_LENGTH && value[0] == 0 && value[REGISTRY_PREFIX_LENGTH] == '{'
+                ? REGISTRY_PREFIX_LENGTH
+                : 0;
     }
 
     private static LineBlock joinValues(List<byte[]> values, long[] offsets) {
         int[] starts = new int[values.size() + 1];
         for (int index = 0; index < values.size(); index++) {
-            starts[index + 1] = starts[index] + values.get(index).length + 1;
+            starts[index + 1] = starts[index] + values.get(index).length - findPrefixLength(values.get(index)) + 1;
         }
         ByteBuffer bytes = ByteBuffer.allocate(starts[values.size()]);
-        values.forEach(value -> bytes.put(value).put((byte) '\n'));
+        values.forEach(value -> bytes.put(value, findPrefixLength(value), value.length - findPrefixLength(value))
+                .put((byte) '\n'));
         return new LineBlock(bytes.array(), starts, index -> offsets[index]);
     }
 }

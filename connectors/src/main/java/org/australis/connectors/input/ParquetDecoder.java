@@ -39,14 +39,15 @@ final class ParquetDecoder {
     private final Function<ColumnReader, Object> decoder;
     private final Predicate<Object> isNullMarker;
 
-    ParquetDecoder(Type type, NullMarker nullMarker) {
-        name = type.getName();
+    ParquetDecoder(String name, Type type, NullMarker nullMarker) {
+        this.name = name;
 
         if (!type.isPrimitive()
                 || type.isRepetition(Type.Repetition.REPEATED)
                 || type.getLogicalTypeAnnotation() instanceof IntervalLogicalTypeAnnotation) {
-            throw AustralisException.invalid("field " + Values.quoteText(name)
-                    + " is a list, map, struct or interval; expected a number, Boolean, text or a time");
+            throw AustralisException.invalid(
+                    "field " + Values.quoteText(name)
+                            + " is a list, map, struct or interval; expected a number, Boolean, text or a time. The set option reads a field of a struct as struct.field");
         }
         decoder = createDecoder(type.asPrimitiveType());
         isNullMarker = nullMarker.createValueMatcher(number -> roundToType(number, type.asPrimitiveType()));

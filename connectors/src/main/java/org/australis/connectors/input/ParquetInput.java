@@ -7,7 +7,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReadStoreImpl;
@@ -16,6 +20,7 @@ import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.DummyRecordConverter;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.io.LocalInputFile;
+import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import org.australis.core.AustralisException;
@@ -30,6 +35,7 @@ final class ParquetInput {
 
     private final InputContext context;
     private final List<String> names;
+    private final Map<String, Type> typesByPath = new HashMap<>();
     private final RecordConverter converter;
     private long nextRowNumber = 1;
 
@@ -71,8 +77,9 @@ final class ParquetInput {
     private ParquetInput(Input input, InputContext context, MessageType schema) {
         this.context = context;
         ConversionRules rules = context.rules();
-        FieldNames allNames =
-                new FieldNames(schema.getFields().stream().map(Type::getName).toList());
+        List<String> paths = new ArrayList<>();
+        collectPaths(schema, "", paths);
+        FieldNames allNames = new FieldNames(paths);
         List<String> missingColumns = allNames.listMissingColumns(rules.table(), rules.layout());
         if (!missingColumns.isEmpty()) {
             throw AustralisException.invalid(
@@ -114,14 +121,48 @@ final class ParquetInput {
         }
     }
 
+    private static boolean isStruct(Type type) {
+        return !type.isPrimitive()
+                && !type.isRepetition(Type.Repetition.REPEATED)
+                && type.getLogicalTypeAnnotation() == null;
+    }
+
+    /** Lists the fields in the order of their columns. The name of a field of a struct is its path, such as candidate.ra. */
+    private void collectPaths(GroupType group, String prefix, List<String> paths) {
+        for (Type type : group.getFields()) {
+            String path = prefix + type.getName();
+            paths.add(path);
+            typesByPath.put(path, type);
+            if (isStruct(type)) {
+                collectPaths(type.asGroupType(), path + ".", paths);
+            }
+        }
+    }
+
+    /** Returns the fields of {@code group} that are read, and the structs that contain one. */
+    private List<Type> selectFields(GroupType group, String prefix) {
+        List<Type> selected = new ArrayList<>();
+        for (Type type : group.getFields()) {
+            String path = prefix + type.getName();
+            List<Type> children = isStruct(type) ? selectFields(type.asGroupType(), path + ".") : List.of();
+            if (!children.isEmpty()) {
+                selected.add(type.asGroupType().withNewFields(children));
+            } else if (names.contains(path)) {
+                selected.add(type);
+            }
+        }
+        return selected;
+    }
+
     private void readRowGroups(ParquetFileReader file) throws IOException {
         MessageType fileSchema = file.getFileMetaData().getSchema();
-        MessageType schema = new MessageType(
-                fileSchema.getName(),
-                names.stream().map(name -> fileSchema.getType(name)).toList());
-        List<ParquetDecoder> decoders = schema.getFields().stream()
-                .map(type -> new ParquetDecoder(type, context.rules().layout().nullMarker()))
+        List<ParquetDecoder> decoders = names.stream()
+                .map(name -> new ParquetDecoder(
+                        name,
+                        Objects.requireNonNull(typesByPath.get(name)),
+                        context.rules().layout().nullMarker()))
                 .toList();
+        MessageType schema = new MessageType(fileSchema.getName(), selectFields(fileSchema, ""));
         file.setRequestedSchema(schema);
         for (PageReadStore group; (group = file.readNextRowGroup()) != null; ) {
             ColumnReadStoreImpl store = new ColumnReadStoreImpl(

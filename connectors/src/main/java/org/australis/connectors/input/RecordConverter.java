@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -15,6 +16,7 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Values;
 import org.australis.engine.Projection;
+import org.australis.sql.logical.Types;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the records of one input to rows. It is thread-safe. */
@@ -109,7 +111,7 @@ final class RecordConverter {
 
     private @Nullable String @Nullable [] parseFields(TextRecord source) {
         if (!source.validUtf8()) {
-            throw AustralisException.invalid(TextRecord.ENCODING_CAUSE);
+            throw AustralisException.invalid(source.describeEncodingError());
         }
         @Nullable String[] fields = format.parseFields(source.text());
         if (fields != null) {
@@ -132,7 +134,10 @@ final class RecordConverter {
                             computed.getColumn(expressionIndexes[column]), computedRow, types[column]);
                     values[column] = value instanceof Instant ? Values.convertObject(types[column], value) : value;
                 } else if (fieldIndexes[column] >= 0 && fields[fieldIndexes[column]] != null) {
-                    values[column] = Values.convertObject(types[column], fields[fieldIndexes[column]]);
+                    String text = Objects.requireNonNull(fields[fieldIndexes[column]]);
+                    // Papers typeset the minus sign as U+2212.
+                    values[column] = Values.convertObject(
+                            types[column], Types.isNumeric(types[column]) ? text.replace('\u2212', '-') : text);
                 }
             } catch (AustralisException exception) {
                 throw new ColumnException(column, exception.getMessage());

@@ -17,6 +17,7 @@ final class RecordReader {
     private final InputContext context;
     private final HeaderReader header;
     private @Nullable RecordConverter converter;
+    private @Nullable LineReader lineReader;
     private @Nullable HeaderTracker headers;
     private @Nullable TextRecord openQuoteLine;
     private List<TextRecord> records = new ArrayList<>();
@@ -62,6 +63,7 @@ final class RecordReader {
             context.tasks().accept(() -> markers.convertMarker(marker));
         });
 
+        lineReader = lines;
         RecordFormat format = header.readFormat(lines);
         if (format == null) {
             return;
@@ -94,9 +96,10 @@ final class RecordReader {
         }
     }
 
-    /** Lines before a header, or within a quoted field, may turn out to be rows, so no boundary may pass them. */
+    /** Lines before a header, or within a quoted field or an indented object, may turn out to be rows, so no boundary may pass them. */
     private boolean hasUnresolvedLines() {
         return openQuoteLine != null
+                || (lineReader != null && lineReader.isInsideObject())
                 || (converter == null && !header.getTitleLines().isEmpty());
     }
 

@@ -62,6 +62,17 @@ class DelimitedInputTest {
     }
 
     @Test
+    void numericColumnAcceptsUnicodeMinusSign() throws Exception {
+        for (int rowCount : ROW_COUNTS) {
+            assertThat(TextInputs.readText(
+                            "CREATE TABLE t (ts TIMESTAMP(6), a DOUBLE, b INT, c DOUBLE, d BIGINT, name VARCHAR)",
+                            Map.of("set", "c = a, d = b * 2"),
+                            "ts,a,b,name\n" + "2027-01-01,−1.5e−3,−7,J0835−4510\n".repeat(rowCount)))
+                    .isEqualTo(Collections.nCopies(rowCount, "2027-01-01T00:00:00Z|-0.0015|-7|-0.0015|-14|J0835−4510"));
+        }
+    }
+
+    @Test
     void textRowIsAHeaderOnlyIfItHasExactlyTheFieldNames() throws Exception {
         assertThat(TextInputs.readText(
                         "CREATE REFERENCE TABLE t (name VARCHAR, kind VARCHAR)",

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
@@ -20,9 +21,7 @@ final class TextInputs {
     /** Returns, for each chunk, its rows as values separated by | and then its rejections as "rejected: cause". */
     static List<String> readText(String createTable, Map<String, String> options, String text)
             throws InterruptedException {
-        TableDefinition table = ((Statement.CreateTable)
-                        StatementParser.parseScript(createTable).getFirst())
-                .definition();
+        TableDefinition table = parseTable(createTable);
         StreamDescription stream = new StreamDescription("7", "3", "r01", Long.MIN_VALUE);
         StreamAssigner assigner = new StreamAssigner(table, List.of(stream), stream, "is unknown");
         Input input = Input.fromStandardInput(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
@@ -30,13 +29,21 @@ final class TextInputs {
         try (InputReader reader =
                 new InputReader(table, InputLayout.fromOptions(table, options), List.of(input), _ -> assigner)) {
             for (RowChunk chunk; (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
-                for (int row = 0; row < chunk.getRows().rowCount(); row++) {
-                    results.add(formatRow(table, chunk, row));
-                }
-                chunk.getRejections().forEach(rejection -> results.add("rejected: " + rejection.cause()));
+                results.addAll(formatChunk(table, chunk));
             }
         }
         return results;
+    }
+
+    static TableDefinition parseTable(String createTable) {
+        return ((Statement.CreateTable) StatementParser.parseScript(createTable).getFirst()).definition();
+    }
+
+    static List<String> formatChunk(TableDefinition table, RowChunk chunk) {
+        return Stream.concat(
+                        IntStream.range(0, chunk.getRows().rowCount()).mapToObj(row -> formatRow(table, chunk, row)),
+                        chunk.getRejections().stream().map(rejection -> "rejected: " + rejection.cause()))
+                .toList();
     }
 
     private static String formatRow(TableDefinition table, RowChunk chunk, int row) {

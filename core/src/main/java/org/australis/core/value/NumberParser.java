@@ -124,6 +124,7 @@ public final class NumberParser {
     }
 
     private static AustralisException createSyntaxError(String text, String typeName) {
-        return AustralisException.invalid(Values.quoteText(text) + " is not a valid " + typeName);
+        return AustralisException.invalid(Values.quoteText(text) + " is not a valid " + typeName
+                + (text.indexOf('\u2212') >= 0 ? ": it has the character U+2212; expected the ASCII minus sign" : ""));
     }
 }

@@ -181,6 +181,11 @@ public final class ExpressionBinder {
         if (identifier.isStar()) {
             throw tree.createError(identifier, "* is valid only as a select item and in COUNT(*)");
         }
+        if (fieldOperands != null) {
+            // A field has no table, so the dots belong to the path of a nested field.
+            return tree.getPosition(identifier)
+                    .locateErrors(() -> scope.getEntry("", String.join(".", identifier.names)));
+        }
         String qualifier = String.join(".", identifier.names.subList(0, identifier.names.size() - 1));
         return tree.getPosition(identifier).locateErrors(() -> scope.getEntry(qualifier, identifier.names.getLast()));
     }

@@ -95,7 +95,8 @@ record Scope(List<Entry> entries, @Nullable Scope outer) {
             throw AustralisException.invalid("table or alias '" + qualifier + "' is not in the FROM clause");
         }
         String names = visible.stream().map(Entry::name).distinct().limit(30).collect(Collectors.joining(", "));
-        throw AustralisException.invalid("column '" + name + "' does not exist; the columns are " + names);
+        throw AustralisException.invalid(
+                "column '" + name + "' does not exist" + (names.isEmpty() ? "" : "; the columns are " + names));
     }
 
     String getColumnName(int index) {

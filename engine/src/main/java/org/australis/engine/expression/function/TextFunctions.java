@@ -96,7 +96,7 @@ public final class TextFunctions {
     }
 
     public static Text replaceAll(Text text, Text target, Text replacement) throws EvaluationException {
-        if (target.length() == 0) {
+        if (target.length() == 0 || findBytes(text, target, text.from()) < 0) {
             return text;
         }
         long length = text.length();
@@ -157,7 +157,9 @@ public final class TextFunctions {
 
     private static int findBytes(Text text, Text target, int offset) {
         for (int index = offset; index <= text.to() - target.length(); index++) {
-            if (new Text(text.data(), index, index + target.length()).equals(target)) {
+            if (target.length() == 0
+                    || (text.data()[index] == target.data()[target.from()]
+                            && new Text(text.data(), index, index + target.length()).equals(target))) {
                 return index;
             }
         }
