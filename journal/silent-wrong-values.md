@@ -49,11 +49,34 @@ so that NaN still reaches a `DOUBLE` column.
 Calcite and Flink bind `||` as tightly as `*`; DuckDB and PostgreSQL below `+`. Adopting DuckDB's rule would silently change stored
 views, which are parsed again for each new query. A refusal changes no value.
 
+Reading the precedence table suggested that `||` was the only difference. `PrecedenceTest`, which compares every pair of 18 operators with
+DuckDB, found a second: `TRUE IS DISTINCT FROM FALSE < FALSE` was false here and is true there.
+
 ## Headers
 
 Blocks of lines are converted in parallel, so a header must be found while lines are cut. A line with more numbers than the current
 header is a row, which the first bytes of most rows show. Only other lines are parsed as a header. Checking only rejected rows was
 considered: it misses tables of text, and a converter cannot change the blocks that were cut after its own.
+
+## Cost
+
+User CPU seconds of `run` on 2 million rows, alternately, on 3 processors of a machine with a load average of 35. They show only large changes.
+
+| Input and query | b29907f | Now |
+|---|---|---|
+| CSV whose first field is text | 4.3, 3.8, 3.8 | 4.4, 4.2, 4.4 |
+| JSON Lines | 5.5, 5.3, 5.6 | 5.5, 5.3, 7.2 |
+| CSV with `beam = beam + 1, dm = dm` in `set` | 5.2, 4.3, 5.4 | 7.4, 7.5, 7.4 |
+| A filter on the difference of two `DECIMAL(18, 13)` | 5.0, 4.3, 4.8 | 5.7, 6.0, 5.4 |
+
+121 variants of one CSV and one nested JSON sample gave no misread and no crash. Each of the 19 rejections names its cause.
+
+## Input that was refused
+
+Nested fields, indented JSON, a repeated commented header, U+2212, a schema registry's prefix and keys that differ by case are now read
+(`InputCasesTest`, `JsonInputTest`). U+2212 is replaced by the reader and in `set`, and not by the number parser, because that would change
+the result of `CAST` in stored plans. A nested field needs no JSON function: its path is its name, so CSV that pandas has flattened, JSON and
+Parquet share one `set`.
 
 ## Stored queries
 

@@ -16,6 +16,7 @@ class ConversionTest {
             1 + ('1' || '2') => 13.0
             (('1') || ('2')) + (1) => 13.0
             CONCAT('1', '2') + 1 => 13.0
+            (1 IS DISTINCT FROM 2) = TRUE => true
             2 * 3 || 'x' || -1 => 6x-1
             CAST(1.23 AS DECIMAL(6, 2)) = '1.234' => false
             CAST(1.23 AS DECIMAL(6, 2)) IN ('1.234', '7') => false
@@ -54,6 +55,7 @@ class ConversionTest {
             '1' || 2 * 6 => add parentheses
             ('1') || (2) - (1) => add parentheses
             UPPER('1' || 7 % 2) => add parentheses
+            TRUE IS NOT DISTINCT FROM FALSE = FALSE => add parentheses
             CAST(1799366400250 AS TIMESTAMP) => TO_TIMESTAMP
             TRY_CAST(1.5 AS TIMESTAMP) => TO_TIMESTAMP
             CAST(TIMESTAMP '2027-01-01 00:00:00' AS BIGINT) => TIMESTAMPDIFF

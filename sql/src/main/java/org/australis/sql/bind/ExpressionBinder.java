@@ -46,6 +46,13 @@ public final class ExpressionBinder {
     private static final int MAX_VISIT_COUNT = 1_000_000;
 
     private static final int MAX_ROW_OFFSET = 100_000;
+    private static final Set<SqlKind> COMPARISON_KINDS = Set.of(
+            SqlKind.EQUALS,
+            SqlKind.NOT_EQUALS,
+            SqlKind.LESS_THAN,
+            SqlKind.LESS_THAN_OR_EQUAL,
+            SqlKind.GREATER_THAN,
+            SqlKind.GREATER_THAN_OR_EQUAL);
 
     private final SyntaxTree tree;
     private final Scope scope;
@@ -231,19 +238,22 @@ public final class ExpressionBinder {
         };
     }
 
-    /** Calcite and Flink give || the precedence of *. PostgreSQL and DuckDB put it below +. */
+    /**
+     * Calcite and Flink give || the precedence of *, and IS DISTINCT FROM that of =. PostgreSQL and DuckDB put them below + and
+     * below =.
+     */
     private void refuseAmbiguousPrecedence(SqlCall call) {
-        if (!call.isA(SqlKind.BINARY_ARITHMETIC)) {
-            return;
-        }
+        List<String> ambiguousOperators = call.isA(SqlKind.BINARY_ARITHMETIC)
+                ? List.of("||")
+                : call.isA(COMPARISON_KINDS) ? List.of("IS DISTINCT FROM", "IS NOT DISTINCT FROM") : List.of();
         for (SqlNode operand : call.getOperandList()) {
             if (operand instanceof SqlCall inner
-                    && getFunctionName(inner).equals("||")
+                    && ambiguousOperators.contains(getFunctionName(inner))
                     && tree.computeParenthesisDepth(inner) == tree.computeParenthesisDepth(call)) {
                 throw tree.createError(
                         call,
-                        "the precedence of || and " + getFunctionName(call)
-                                + " differs between SQL dialects; add parentheses, as in 'cell-' || (x + 1)");
+                        "the precedence of " + getFunctionName(inner) + " and " + getFunctionName(call)
+                                + " differs between SQL dialects; add parentheses around one of the two operations");
             }
         }
     }
