@@ -22,8 +22,10 @@ the input reader were read for more of the same.
 | `InputCasesTest` | 13 of 16 |
 | `ConversionTest` | 27 of 40 |
 | `WideDecimalTest` (every digit against DuckDB) | 22 of 25 |
-| `AssignmentsTest` | 24 of 35 |
+| `AssignmentsTest` | 23 of 35 |
 | `DelimitedInputTest` | 23 of 25 |
+| `JsonInputTest` | 14 of 14 |
+| `PrecedenceTest` | 1 of 1 |
 
 `RandomQueryTest` could not have found the decimal faults: it compares 11 digits, and its only decimal column has 6.
 

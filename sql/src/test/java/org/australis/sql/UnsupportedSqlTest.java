@@ -29,6 +29,7 @@ class UnsupportedSqlTest {
             SELECT k FROM a WHERE ^k NOT IN (SELECT k FROM r) ==> use NOT EXISTS
             SELECT * FROM a ^JOIN b ON a.k = b.k ==> add a conjunct such as b.ts BETWEEN
             SELECT * FROM a NATURAL ^JOIN b ==> with ON or USING
+            SELECT k FROM a RIGHT JOIN b USING (k, ts, ^k) ==> twice; remove one
             SELECT * FROM a ^ASOF JOIN b ON a.ts >= b.ts ==> use FOR SYSTEM_TIME AS OF
             SELECT * FROM a ^ASOF LEFT JOIN b USING (ts) ==> use FOR SYSTEM_TIME AS OF
             SELECT * FROM a FULL ^JOIN r USING (k) ==> put the stream on that side

@@ -1,5 +1,6 @@
 package org.australis.sql.bind;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -137,7 +138,15 @@ final class JoinBinder {
     }
 
     private List<String> listUsingNames() {
-        return Lists.map(listUsingNodes(), node -> ((SqlIdentifier) node).names.getLast());
+        List<String> names = new ArrayList<>();
+        for (SqlNode node : listUsingNodes()) {
+            String name = ((SqlIdentifier) node).names.getLast();
+            if (names.stream().anyMatch(name::equalsIgnoreCase)) {
+                throw tree.createError(node, "USING lists column '" + name + "' twice; remove one");
+            }
+            names.add(name);
+        }
+        return names;
     }
 
     /** Applies a function to the two columns of each USING name. */
