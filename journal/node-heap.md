@@ -26,3 +26,17 @@ At first the pre-touching ran at full speed. About 90 nodes did so at the moment
 silent for 2 s and were replaced, two of them by a node in a distant region. That raised the median latency from about 270 to 380 ms
 for good, because nothing replaced a far member. The thread now pauses for four fifths of the time, and a primary replaces a far
 member when a near one answers.
+
+## Deployed nodes
+
+`australis node` had none of these options, and paused for full collections of 200 to 490 ms. Each systemd unit also took half of the
+host's memory, however many shared it. `NodeJvmOptions` now defines the options for both ways of starting a node.
+
+| Option | Result |
+|---|---|
+| Write the options into the unit | Misses other supervisors, and `init` does not know the host's memory. |
+| An argument file that the launcher and the local cluster read | Cannot compute the heap and the young generation. |
+| The launcher runs `node --print-jvm-options` first | Chosen. It adds about 1 s to a start on a busy machine. |
+
+A user's `-Xmx` is passed to that first JVM, since a smaller heap than the computed `-Xms` would not start. The young generation stops
+growing at 896 MiB. The pauses of deployed nodes have not been measured again.

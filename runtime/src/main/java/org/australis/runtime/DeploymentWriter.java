@@ -18,7 +18,6 @@ public final class DeploymentWriter {
             User=australis
             StateDirectory=australis/{node}
             StateDirectoryMode=0700
-            Environment=AUSTRALIS_JAVA_OPTIONS=-XX:MaxRAMPercentage=50
             ExecStart=/opt/australis/australis node --cluster /var/lib/australis/{node} --name {node}
             Restart=always
             RestartSec=1

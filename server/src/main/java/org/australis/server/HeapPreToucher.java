@@ -17,8 +17,8 @@ final class HeapPreToucher {
     private static final Logger LOG = LoggerFactory.getLogger(HeapPreToucher.class);
 
     /**
-     * The heap's size, or 0 for off. It shortens the pauses of a node's first minutes. It is off by default because it needs
-     * Linux 5.14 and a fixed heap below 2 GiB. Set it where many nodes share one machine's memory. See journal/node-heap.md.
+     * The heap's size, or 0 for off. It shortens the pauses of a node's first minutes. {@code NodeJvmOptions} sets it, since
+     * it needs a fixed heap. It has an effect from Linux 5.14 on, and on a heap below 2 GiB. See journal/node-heap.md.
      */
     private static final long HEAP_BYTES = Long.getLong("australis.preTouchMebibytes", 0) << 20;
 

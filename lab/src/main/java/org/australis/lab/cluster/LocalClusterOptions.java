@@ -10,6 +10,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.config.VoterSelector;
 import org.australis.lab.wan.WanProfile;
+import org.australis.runtime.NodeJvmOptions;
 
 /**
  * The shape of a local cluster.
@@ -31,16 +32,14 @@ public record LocalClusterOptions(
 
     private static final int MAX_NODE_COUNT = 1000;
 
-    private static final int MIN_HEAP_MEBIBYTES = 64;
-
     public LocalClusterOptions {
         if (regionCount < 1 || nodesPerRegion < 1 || (long) regionCount * nodesPerRegion > MAX_NODE_COUNT) {
             throw AustralisException.invalid("a local cluster has 1 to " + MAX_NODE_COUNT + " nodes, but " + regionCount
                     + " regions of " + nodesPerRegion + " nodes were requested");
         }
-        if (heapMebibytes < MIN_HEAP_MEBIBYTES) {
-            throw AustralisException.invalid(
-                    "a heap of " + heapMebibytes + " MiB is below the minimum of " + MIN_HEAP_MEBIBYTES + " MiB");
+        if (heapMebibytes < NodeJvmOptions.MIN_HEAP_MEBIBYTES) {
+            throw AustralisException.invalid("a heap of " + heapMebibytes + " MiB is below the minimum of "
+                    + NodeJvmOptions.MIN_HEAP_MEBIBYTES + " MiB");
         }
         jvmOptions = List.copyOf(jvmOptions);
     }

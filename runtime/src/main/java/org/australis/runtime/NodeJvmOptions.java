@@ -1,0 +1,94 @@
+package org.australis.runtime;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.australis.core.config.ClusterConfig;
+
+/** The JVM options of every node, whether {@code australis node} or a local cluster starts it. */
+public final class NodeJvmOptions {
+    public static final int MIN_HEAP_MEBIBYTES = 64;
+
+    /** The options of any JVM for which short pauses and a quick start matter more than peak throughput. */
+    public static final List<String> COMMON_OPTIONS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:CICompilerCount=2",
+            "-XX:+PerfDisableSharedMem",
+            "-Dio.netty.leakDetection.level=disabled",
+            "--enable-native-access=ALL-UNNAMED");
+
+    /**
+     * The optimizing compiler takes over 20 CPU-seconds per node, during which the node runs slow profiled code. Where
+     * nodes share fewer cores than this, they use the quick compiler only. See journal/cold-start-and-overload.md.
+     */
+    private static final int MIN_CORES_PER_OPTIMIZING_JVM = 2;
+
+    /** The young generation of a heap of 2 GiB, the largest that has been measured. More heap holds more state. */
+    private static final long MAX_YOUNG_MEBIBYTES = 896;
+
+    private static final Pattern HEAP_OPTION = Pattern.compile("-Xmx.*|-XX:(MaxHeapSize|MaxRAM\\w*)=.*");
+
+    private NodeJvmOptions() {}
+
+    /**
+     * Returns the options of a node of {@code config} on this machine. Its heap is as large as this JVM's if an option has set
+     * that. Otherwise the nodes with the same {@code host} share half of the memory equally.
+     */
+    public static List<String> listOptions(ClusterConfig config, String nodeName) {
+        String host = config.getNode(nodeName).host();
+        int hostNodeCount = (int) config.nodes().stream()
+                .filter(node -> node.host().equalsIgnoreCase(host))
+                .count();
+        boolean hasHeapOption = ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .anyMatch(HEAP_OPTION.asMatchPredicate());
+        long heapMebibytes = hasHeapOption
+                ? readOwnHeapBytes() >> 20
+                : Math.max(MIN_HEAP_MEBIBYTES, (readMemoryBytes() >> 20) / 2 / hostNodeCount);
+        return listOptions(heapMebibytes, hostNodeCount);
+    }
+
+    /** Returns the options of one of the {@code hostNodeCount} nodes on this machine. */
+    public static List<String> listOptions(long heapMebibytes, int hostNodeCount) {
+        List<String> options = new ArrayList<>(COMMON_OPTIONS);
+        // A heap that grows on demand does so in full collections.
+        options.add("-Xms" + heapMebibytes + "m");
+        options.add("-Xmx" + heapMebibytes + "m");
+        // -XX:+AlwaysPreTouch would delay a restart, and map the heaps of idle nodes.
+        options.add("-Daustralis.preTouchMebibytes=" + heapMebibytes);
+        // Caches and open panes live for seconds. Promoted, they would cause a full collection twice a minute.
+        options.add("-Xmn" + Math.min(MAX_YOUNG_MEBIBYTES, heapMebibytes * 7 / 16) + "m");
+        options.addAll(List.of("-XX:SurvivorRatio=3", "-XX:TargetSurvivorRatio=90"));
+        // A busy disk must not extend a pause.
+        options.add("-Xlog:async");
+        options.add("-Dio.netty.allocator.type=pooled");
+        // Loading and compiling the query classes would otherwise cause full collections.
+        options.addAll(List.of("-XX:MetaspaceSize=128m", "-XX:ReservedCodeCacheSize=192m", "-XX:SweeperThreshold=50"));
+        // Halves the collection pauses where the kernel offers huge pages.
+        if (System.getProperty("os.name", "").equals("Linux")) {
+            options.add("-XX:+UseTransparentHugePages");
+        }
+        if (hostNodeCount * MIN_CORES_PER_OPTIMIZING_JVM > Runtime.getRuntime().availableProcessors()) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        return options;
+    }
+
+    /** Returns the machine's memory, or the container's limit. */
+    private static long readMemoryBytes() {
+        return Objects.requireNonNull(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class))
+                .getTotalMemorySize();
+    }
+
+    /** Unlike {@code Runtime.maxMemory}, it includes both survivor spaces. */
+    private static long readOwnHeapBytes() {
+        return Long.parseLong(Objects.requireNonNull(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class))
+                .getVMOption("MaxHeapSize")
+                .getValue());
+    }
+}
