@@ -2,11 +2,13 @@ package org.australis.lab.skywatch.reference;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.skywatch.traffic.TrafficSchemas;
@@ -21,9 +23,8 @@ final class DuckDbLoader {
 
     private DuckDbLoader() {}
 
-    /** Creates and fills {@code detectionsTable}, {@code notices} and {@code known_sources}. */
-    static void loadInput(DuckDBConnection database, String detectionsTable, SkyWatchInput input) throws SQLException {
-        createTable(database, detectionsTable, TrafficSchemas.DETECTIONS);
+    /** Creates and fills {@code notices} and {@code known_sources}. */
+    static void loadSmallTables(DuckDBConnection database, SkyWatchInput input) {
         createTable(database, SkyWatchWorkload.NOTICES_TABLE, TrafficSchemas.NOTICES);
         createTable(database, SkyWatchWorkload.KNOWN_SOURCES_TABLE, TrafficSchemas.KNOWN_SOURCES);
         SkyWatchTraffic traffic = input.traffic();
@@ -41,23 +42,36 @@ final class DuckDbLoader {
                 0,
                 input.tickCount(),
                 traffic::generateNotices);
-        LongStream.range(0, Math.ceilDiv(input.tickCount(), TICKS_PER_TASK))
-                .parallel()
-                .forEach(task -> appendBatches(
-                        database,
-                        detectionsTable,
-                        TrafficSchemas.DETECTIONS,
-                        task * TICKS_PER_TASK,
-                        Math.min(input.tickCount(), (task + 1) * TICKS_PER_TASK),
-                        tick -> traffic.generateAllDetections(tick, tick + 1)));
     }
 
-    private static void createTable(DuckDBConnection database, String table, Schema schema) throws SQLException {
+    /** Creates {@code table}, and fills it with the detections of the ticks that overlap {@code span}. */
+    static void loadDetections(DuckDBConnection database, String table, SkyWatchInput input, Span span) {
+        createTable(database, table, TrafficSchemas.DETECTIONS);
+        long firstTick = Math.max(0, (span.from() - input.getStartTime()) / SkyWatchTraffic.TICK_DURATION);
+        long endTick = Math.min(
+                input.tickCount(), Math.ceilDiv(span.to() - input.getStartTime(), SkyWatchTraffic.TICK_DURATION));
+        List<Long> taskStartTicks = LongStream.iterate(firstTick, tick -> tick < endTick, tick -> tick + TICKS_PER_TASK)
+                .boxed()
+                .toList();
+        ParallelTasks.runInParallel(
+                taskStartTicks,
+                startTick -> appendBatches(
+                        database,
+                        table,
+                        TrafficSchemas.DETECTIONS,
+                        startTick,
+                        Math.min(endTick, startTick + TICKS_PER_TASK),
+                        tick -> input.traffic().generateAllDetections(tick, tick + 1)));
+    }
+
+    private static void createTable(DuckDBConnection database, String table, Schema schema) {
         String columns = schema.fields().stream()
                 .map(field -> field.name() + " " + field.type() + " NOT NULL")
                 .collect(Collectors.joining(", "));
         try (Statement statement = database.createStatement()) {
             statement.execute("CREATE TABLE " + table + " (" + columns + ")");
+        } catch (SQLException exception) {
+            throw new IllegalStateException("cannot create " + table + " in DuckDB", exception);
         }
     }
 

@@ -14,10 +14,10 @@ public final class OracleCheck {
     public static List<String> findDifferences(
             SkyWatchInput input, List<SkyWatchQuery> queries, ReferenceResults references, Path spillDirectory)
             throws SQLException {
-        try (DuckDbOracle oracle = new DuckDbOracle(input, spillDirectory)) {
+        try (DuckDbOracle oracle = new DuckDbOracle(input, queries, DuckDbOracle.CHUNK_DURATION, spillDirectory)) {
             return ParallelTasks.mapInParallel(queries, query -> {
                         QueryResult actual = references.getResult(query, InputView.COMPLETE);
-                        QueryResult expected = oracle.evaluateQuery(query, actual.schema());
+                        QueryResult expected = oracle.readResult(query, actual.schema());
                         return ResultComparator.compareWithOracle(query.family(), expected, actual.rows())
                                 .map(difference -> query.name() + " differs from the DuckDB oracle: " + difference);
                     })
