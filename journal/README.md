@@ -49,6 +49,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [operator-tuning](operator-tuning.md) | Tuning the operators |
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
 | [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
+| [overload-scenarios](overload-scenarios.md) | Injecting a stalled disk, a CPU limit and a hot key |
 | [partial-views](partial-views.md) | Replicas with different views |
 | [pauses-and-holes](pauses-and-holes.md) | The agent through a pause, and holes after a restore |
 | [peer-comparison](peer-comparison.md) | Comparing with Flink, Jet and a hand-written loop |
@@ -72,6 +73,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [silent-sources](silent-sources.md) | Connected sources that send nothing |
 | [silent-wrong-values](silent-wrong-values.md) | Wide decimals, numbers in `set`, later headers, and stored plans |
 | [simulation](simulation.md) | Whole-cluster simulation |
+| [sliced-oracle](sliced-oracle.md) | The gate of a ten-minute run |
 | [soak](soak.md) | Driving the soak's violations down |
 | [source-spool](source-spool.md) | A source that survives its own crash |
 | [spool-quota](spool-quota.md) | How much a blocked replica spools |

@@ -39,7 +39,8 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             names = "--scenario",
             paramLabel = "NAME",
             description =
-                    "healthy (the default), lossy, crashes, restarts, rolling-restart, region-split, half-split, storm or uplink.")
+                    "healthy (the default), lossy, crashes, restarts, rolling-restart, region-split, half-split, storm, uplink,"
+                            + " disk-stall, cpu-throttle or hot-key.")
     String scenarioName = "healthy";
 
     @Mixin
@@ -70,7 +71,9 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             names = {"--fault-duration", "--duration"},
             paramLabel = "DURATION",
             converter = Converters.SecondsConverter.class,
-            description = "The load after the warm-up. Default: 10m for an outage, 2m for crashes, otherwise 1m.")
+            description =
+                    "The load after the warm-up. Default: 10m for an outage, 2m for crashes, 30s for disk-stall and"
+                            + " cpu-throttle, 10s for hot-key, otherwise 1m.")
     @Nullable
     Duration faultDuration;
 

@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
@@ -54,11 +55,11 @@ public final class LocalCluster implements AutoCloseable {
     private final Thread shutdownHook = new Thread(this::stopProcesses, "stop-local-cluster");
     private boolean stopped;
 
-    private LocalCluster(ClusterDirectory directory, LocalClusterOptions options) {
+    private LocalCluster(ClusterDirectory directory, LocalClusterOptions options, Map<String, String> environment) {
         this.directory = directory;
         this.options = options;
         config = directory.readConfig();
-        processes = new ProcessRegistry(directory.path());
+        processes = new ProcessRegistry(directory.path(), environment);
     }
 
     /**
@@ -66,6 +67,12 @@ public final class LocalCluster implements AutoCloseable {
      * are killed by {@link #close} or when this JVM exits, unless {@link #detach} is called.
      */
     public static LocalCluster start(Path path, LocalClusterOptions options) throws IOException {
+        return start(path, options, Map.of());
+    }
+
+    /** Also adds {@code environment} to the variables of the processes that the returned object starts. */
+    public static LocalCluster start(Path path, LocalClusterOptions options, Map<String, String> environment)
+            throws IOException {
         ClusterDirectory directory = new ClusterDirectory(path.toAbsolutePath().normalize());
         Files.createDirectories(directory.path());
         try (FileChannel lockFile = FileChannel.open(
@@ -75,7 +82,7 @@ public final class LocalCluster implements AutoCloseable {
                 var _ = lockFile.lock()) {
             checkDirectoryIsReusable(directory, options);
             writeConfiguration(directory, options);
-            LocalCluster cluster = new LocalCluster(directory, options);
+            LocalCluster cluster = new LocalCluster(directory, options, environment);
             Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
             try {
                 cluster.startProcesses();
@@ -96,7 +103,8 @@ public final class LocalCluster implements AutoCloseable {
                     AustralisException.Code.NOT_FOUND,
                     path + " is not the directory of a local cluster: it has no " + OPTIONS_FILE_NAME);
         }
-        return new LocalCluster(directory, Json.decode(Files.readAllBytes(optionsFile), LocalClusterOptions.class));
+        return new LocalCluster(
+                directory, Json.decode(Files.readAllBytes(optionsFile), LocalClusterOptions.class), Map.of());
     }
 
     private static void checkDirectoryIsReusable(ClusterDirectory directory, LocalClusterOptions options)

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -28,8 +29,15 @@ final class ProcessRegistry {
 
     private final Path pidDirectory;
     private final Path logDirectory;
+    private final Map<String, String> environment;
 
     ProcessRegistry(Path clusterDirectory) {
+        this(clusterDirectory, Map.of());
+    }
+
+    /** Each started process gets {@code environment} in addition to this one's variables. */
+    ProcessRegistry(Path clusterDirectory, Map<String, String> environment) {
+        this.environment = environment;
         pidDirectory = clusterDirectory.resolve("pids");
         logDirectory = clusterDirectory.resolve("logs");
     }
@@ -53,6 +61,7 @@ final class ProcessRegistry {
                         ProcessBuilder.Redirect.appendTo(getLogFile(name).toFile()));
         // Without a limit, glibc keeps up to eight malloc arenas per core in every process.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        builder.environment().putAll(environment);
         Process process = builder.start();
         try {
             process.getOutputStream().close();

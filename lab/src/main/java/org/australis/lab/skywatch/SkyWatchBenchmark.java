@@ -5,14 +5,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.skywatch.report.BenchmarkReport;
 import org.australis.lab.skywatch.report.RunVerifier;
 import org.australis.lab.skywatch.run.BenchmarkRun;
+import org.australis.lab.skywatch.run.DiskStall;
 import org.australis.lab.skywatch.run.RunListener;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.RunRecord;
+import org.australis.lab.skywatch.run.Scenario;
 
 /**
  * Starts a local cluster, runs one scenario against it, stops it and verifies the record.
@@ -31,7 +34,10 @@ public record SkyWatchBenchmark(
                     clusterDirectory + " exists; delete it or use another output directory");
         }
         listener.onPhase(RunListener.Phase.STARTING_CLUSTER);
-        LocalCluster cluster = LocalCluster.start(clusterDirectory, options.cluster());
+        Map<String, String> environment = options.scenario() == Scenario.DISK_STALL
+                ? new DiskStall(outputDirectory).createEnvironment(clusterDirectory.resolve("nodes"))
+                : Map.of();
+        LocalCluster cluster = LocalCluster.start(clusterDirectory, options.cluster(), environment);
         Thread shutdownHook = new Thread(() -> stopCluster(cluster), "stop-benchmark");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         RunRecord run;

@@ -19,7 +19,7 @@ import org.australis.lab.skywatch.workload.SkyWatchQuery;
 
 /** The latencies, violations and tentative accuracy of all subscriptions of a run. Histograms are in microseconds. */
 final class FreshnessStatistics {
-    /** The p99 goal of a fault applies from this long after its start. */
+    /** The p99 goal applies from this long after the start of an outage, and max_delay after the end of an overload. */
     private static final long FAULT_SETTLING_NANOS = 5 * Timestamps.SECOND;
 
     final LatencyTimeline timeline;
@@ -32,7 +32,9 @@ final class FreshnessStatistics {
     long maxLatencyNanos;
     long requiredRowCount;
     long unmeasuredViolationCount;
-    /** The measured inexact rows whose values are equal over every admissible input. */
+    /** The measured late and missing rows that were due while the fault overloaded their query. */
+    long overloadViolationCount;
+    /** The measured inexact rows whose values are equal over every admissible input, and whose query was not overloaded. */
     long wrongValueCount;
 
     private final RunRecord run;
@@ -118,7 +120,9 @@ final class FreshnessStatistics {
         public void onViolation(Violation violation) {
             violations.addViolation(violation, complete);
             if (violation.kind() == Violation.Kind.INEXACT) {
-                if (violation.dueTime() >= measurementStart && query.family() != QueryFamily.TRANSIENT_ALERT) {
+                if (violation.dueTime() >= measurementStart
+                        && query.family() != QueryFamily.TRANSIENT_ALERT
+                        && !isOverloaded(violation.dueTime())) {
                     wrongValueCount++;
                 }
                 return;
@@ -126,9 +130,16 @@ final class FreshnessStatistics {
             timeline.getSecond(violation.dueTime()).violationCount++;
             if (violation.dueTime() < measurementStart) {
                 unmeasuredViolationCount++;
-            } else if (violation.kind() == Violation.Kind.MISSING) {
-                requiredRowCount++;
+                return;
             }
+            requiredRowCount += violation.kind() == Violation.Kind.MISSING ? 1 : 0;
+            overloadViolationCount += isOverloaded(violation.dueTime()) ? 1 : 0;
+        }
+
+        private boolean isOverloaded(long dueTime) {
+            return run.options().scenario().overloadsFamily(query.family())
+                    && dueTime >= run.faultSpan().from() - query.maxDelayNanos()
+                    && dueTime < run.faultSpan().to() + FAULT_SETTLING_NANOS;
         }
     }
 }

@@ -10,6 +10,7 @@ import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.check.Reachability;
 import org.australis.lab.skywatch.check.StateHistory;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
+import org.australis.lab.skywatch.run.ResourceSample;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.RunRecord;
 import org.australis.lab.skywatch.run.Scenario;
@@ -19,6 +20,7 @@ import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 final class RecoveryFigures {
     private static final double CONTAINMENT_BOUND_SECONDS = 5;
     private static final double BACKLOG_TRANSFER_ALLOWANCE = 1.5;
+    private static final double BACKLOG_WORK_ALLOWANCE = 1.3;
     /** The size of the values of one detection. */
     private static final int TUPLE_BYTES = 60;
 
@@ -76,8 +78,41 @@ final class RecoveryFigures {
         report.addFigure("correction_seconds", seconds, String.valueOf(Math.round(bound)));
     }
 
-    /** The bound grows if the backlog needs longer to pass one uplink. */
     private double computeCorrectionBoundSeconds() {
+        return switch (run.options().scenario()) {
+            case CPU_THROTTLE -> computeOverloadBoundSeconds(1 - Scenario.THROTTLED_CPU_SHARE);
+            case HOT_KEY -> computeOverloadBoundSeconds(SkyWatchTraffic.HOT_KEY_RATE_SHARE);
+            default -> computeOutageBoundSeconds();
+        };
+    }
+
+    /**
+     * The bound grows with the time that the spare cores or the spare bandwidth need for the backlog, which costs as much as
+     * {@code backlogShare} of the healthy load for the duration of the fault.
+     */
+    private double computeOverloadBoundSeconds(double backlogShare) {
+        RunOptions options = run.options();
+        ResourceSample start = run.resources().steady();
+        ResourceSample end = run.resources().faultStart();
+        double spareCores = Runtime.getRuntime().availableProcessors()
+                - end.computeRate(
+                        start, sample -> sample.nodeCpuNanos() + sample.emulatorCpuNanos() + sample.harnessCpuNanos());
+        double wanBitsPerSecond = end.computeRate(start, ResourceSample::wanByteCount) * Byte.SIZE * Timestamps.SECOND;
+        double spareBitsPerSecond = (double) options.cluster().uplinkBitsPerSecond()
+                        * options.cluster().regionCount()
+                - wanBitsPerSecond;
+        double loadPerSpareCapacity = Math.max(
+                end.computeRate(start, ResourceSample::nodeCpuNanos) / spareCores,
+                wanBitsPerSecond / spareBitsPerSecond);
+        return options.scenario().getCorrectionBound().toSeconds()
+                + BACKLOG_WORK_ALLOWANCE
+                        * backlogShare
+                        * options.faultDuration().toSeconds()
+                        * loadPerSpareCapacity;
+    }
+
+    /** The bound grows if the backlog needs longer to pass one uplink. */
+    private double computeOutageBoundSeconds() {
         RunOptions options = run.options();
         double backlogShare = options.scenario() == Scenario.REGION_SPLIT
                 ? 1.0 / options.cluster().regionCount()

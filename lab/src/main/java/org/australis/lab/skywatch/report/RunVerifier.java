@@ -126,8 +126,9 @@ public final class RunVerifier {
 
     private void addLatencyFigures(FreshnessStatistics freshness) {
         long violationCount = freshness.countFreshnessViolations();
-        if (violationCount > 0) {
-            report.addBrokenPromise(violationCount + " required rows were late or missing");
+        if (violationCount > freshness.overloadViolationCount) {
+            report.addBrokenPromise(
+                    (violationCount - freshness.overloadViolationCount) + " required rows were late or missing");
         }
         if (freshness.wrongValueCount > 0) {
             report.addBrokenPromise(
@@ -140,6 +141,7 @@ public final class RunVerifier {
                         .sum());
         report.addFigure("required_row_count", freshness.requiredRowCount);
         report.addFigure("freshness_violation_count", violationCount, "0");
+        report.addFigure("overload_violation_count", freshness.overloadViolationCount);
         report.addFigure("unmeasured_violation_count", freshness.unmeasuredViolationCount);
         report.addFigure("inexact_row_count", freshness.violations.countViolations(Violation.Kind.INEXACT));
         report.addFigure("max_latency_ms", freshness.maxLatencyNanos / 1e6, "max_delay");

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -119,7 +120,7 @@ public final class BenchmarkRun {
 
             Span faultSpan = options.scenario() == Scenario.HEALTHY
                     ? new Span(faultSample.time(), faultSample.time())
-                    : runFault(client, placement);
+                    : runFault(client, placement, faultSample.computeRate(steadySample, ResourceSample::nodeCpuNanos));
             ResourceSample endSample = monitor.takeSample();
             SkyWatchInput input = new SkyWatchInput(traffic, closeStreams(client));
 
@@ -151,7 +152,7 @@ public final class BenchmarkRun {
     }
 
     /** Returns the span of the fault, after the queries have recovered or the timeout has passed. */
-    private Span runFault(AustralisClient client, Placement placement) throws IOException {
+    private Span runFault(AustralisClient client, Placement placement, double healthyCores) throws IOException {
         listener.onPhase(RunListener.Phase.FAULT);
         long startTime = clock.getTime();
         ProcessFaults processFaults = new ProcessFaults(cluster, clock, listener);
@@ -171,6 +172,15 @@ public final class BenchmarkRun {
                     processFaults.restartNodes(options.restartNodes());
                 }
             }
+            case DISK_STALL -> {
+                DiskStall stall = new DiskStall(outputDirectory);
+                stall.setStalled(true);
+                loadUntil(startTime + options.faultDuration().toNanos());
+                stall.setStalled(false);
+            }
+            case CPU_THROTTLE -> throttleNodes(healthyCores * Scenario.THROTTLED_CPU_SHARE);
+            // The hot key is part of the traffic.
+            case HOT_KEY -> loadUntil(startTime + options.faultDuration().toNanos());
             default -> outage = NetworkFaults.runOutage(cluster, options, clock, listener);
         }
         long endTime = outage != null ? outage.healStart() : clock.getTime();
@@ -179,6 +189,20 @@ public final class BenchmarkRun {
                 history -> history.hasRecoveredFrom(endTime), options.recoveryTimeout(), "recovered", client);
         loadUntil(clock.getTime() + FINAL_LOAD_DURATION.toNanos());
         return new Span(startTime, endTime);
+    }
+
+    private void throttleNodes(double coreLimit) throws IOException {
+        List<ProcessHandle> processes = cluster.listNodeNames().stream()
+                .flatMap(node -> cluster.findProcess(node).stream())
+                .toList();
+        ResourceSample start = monitor.takeSample();
+        new CpuThrottle(processes, clock)
+                .throttleUntil(coreLimit, start.time() + options.faultDuration().toNanos());
+        listener.onProgress(String.format(
+                Locale.ROOT,
+                "the nodes were limited to %.2f cores, and used %.2f",
+                coreLimit,
+                monitor.takeSample().computeRate(start, ResourceSample::nodeCpuNanos)));
     }
 
     /** Returns the number of ticks that were sent. A timeout is left to the gate to report. */

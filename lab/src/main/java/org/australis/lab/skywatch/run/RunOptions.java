@@ -39,6 +39,14 @@ public record RunOptions(
         if (scenario.splitsRegions() && cluster.regionCount() < 2) {
             throw AustralisException.invalid("scenario " + scenario.formatName() + " needs at least 2 regions");
         }
+        if ((scenario == Scenario.DISK_STALL || scenario == Scenario.CPU_THROTTLE)
+                && !System.getProperty("os.name", "").equals("Linux")) {
+            throw AustralisException.invalid("scenario " + scenario.formatName() + " needs Linux");
+        }
+        if (scenario == Scenario.CPU_THROTTLE && warmup.toSeconds() < 1) {
+            throw AustralisException.invalid(
+                    "scenario cpu-throttle needs a warm-up of at least 1 s, in which it measures the healthy CPU time");
+        }
         if (!restartNodes.isEmpty() && scenario != Scenario.RESTARTS) {
             throw AustralisException.invalid("nodes to restart were named, but the scenario is " + scenario.formatName()
                     + " instead of " + Scenario.RESTARTS.formatName());
@@ -46,11 +54,15 @@ public record RunOptions(
     }
 
     SkyWatchTraffic createTraffic(long startTime) {
+        long faultTick = ramp.plus(warmup).toNanos() / SkyWatchTraffic.TICK_DURATION;
+        long hotKeyTickCount =
+                scenario == Scenario.HOT_KEY ? faultDuration.toNanos() / SkyWatchTraffic.TICK_DURATION : 0;
         return new SkyWatchTraffic(
                 seed,
                 rate,
                 cluster.regionCount() * SkyWatchTraffic.SITES_PER_REGION,
                 startTime,
-                ramp.toNanos() / SkyWatchTraffic.TICK_DURATION);
+                new SkyWatchTraffic.Schedule(
+                        ramp.toNanos() / SkyWatchTraffic.TICK_DURATION, faultTick, faultTick + hotKeyTickCount));
     }
 }

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
+import org.australis.lab.skywatch.workload.QueryFamily;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 
 /** The fault that follows the warm-up. */
@@ -31,7 +32,15 @@ public enum Scenario {
     /** Every region is cut off from every other. */
     STORM(600),
     /** Every source is cut off from every node. */
-    UPLINK(600);
+    UPLINK(600),
+    /** Every file call of every node on its data directory blocks. */
+    DISK_STALL(30),
+    /** The nodes get {@link #THROTTLED_CPU_SHARE} of the CPU time that they used during the warm-up. */
+    CPU_THROTTLE(30),
+    /** One site adds bright detections on one sky cell. */
+    HOT_KEY(10);
+
+    public static final double THROTTLED_CPU_SHARE = 0.25;
 
     private static final int SPLIT_REGION_INDEX = 4;
 
@@ -58,9 +67,19 @@ public enum Scenario {
         return Duration.ofSeconds(defaultFaultSeconds);
     }
 
-    /** Returns the promised time from healing until every query is stable and current, at full bandwidth. */
+    /** Returns the promised time from the end of the fault until every query is stable and current, with no large backlog. */
     public Duration getCorrectionBound() {
-        return Duration.ofSeconds(this == REGION_SPLIT ? 15 : 30);
+        return Duration.ofSeconds(
+                switch (this) {
+                    case CPU_THROTTLE, HOT_KEY -> 5;
+                    case REGION_SPLIT, DISK_STALL -> 15;
+                    default -> 30;
+                });
+    }
+
+    /** Returns whether the fault can deny the queries of {@code family} the CPU time that timely rows need. */
+    public boolean overloadsFamily(QueryFamily family) {
+        return this == CPU_THROTTLE || (this == HOT_KEY && family.joinsStreams());
     }
 
     /** Returns the region that {@code region-split} cuts off: r05, or the last if r05 is absent or has subscribers. */

@@ -26,6 +26,9 @@ public final class SkyWatchTraffic {
     /** 2027-01-01T00:00:00Z, a start for runs that do not follow the wall clock. */
     public static final long DEFAULT_START_TIME = 1_798_761_600L * Timestamps.SECOND;
 
+    /** The rate of the hot key, relative to that of all sites: 60,000 detections per second in the full benchmark. */
+    public static final double HOT_KEY_RATE_SHARE = 0.15;
+
     private static final int KNOWN_SOURCE_COUNT = 3000;
     private static final int FIRST_STORM_TICK = 10 * TICKS_PER_SECOND;
     private static final int STORM_PERIOD_TICKS = 30 * TICKS_PER_SECOND;
@@ -46,8 +49,18 @@ public final class SkyWatchTraffic {
         STORM,
         STORM_ROWS,
         TRANSIENTS,
-        NOTICE
+        NOTICE,
+        HOT_KEY,
+        HOT_KEY_ROWS
     }
+
+    /**
+     * The changes of the load during a run.
+     *
+     * @param rampTickCount the number of ticks in which the noise and the storms grow quadratically to the full rate
+     * @param firstHotKeyTick the start of the ticks {@code [firstHotKeyTick, endHotKeyTick)} that have the hot key
+     */
+    public record Schedule(long rampTickCount, long firstHotKeyTick, long endHotKeyTick) {}
 
     /** One burst. {@code seed} determines the sites that detect it, and their rows. */
     private record Transient(long time, int cell, double dm, long seed) {}
@@ -56,7 +69,7 @@ public final class SkyWatchTraffic {
 
     private final long seed;
     private final int rate;
-    private final long rampTickCount;
+    private final Schedule schedule;
     private final int siteCount;
     private final long startTime;
     private final ZipfDistribution cellRanks = new ZipfDistribution(Distributions.CELL_COUNT, 1.0);
@@ -74,18 +87,18 @@ public final class SkyWatchTraffic {
      * @param startTime the start of tick 0 in nanoseconds, a multiple of one microsecond
      */
     public SkyWatchTraffic(long seed, int rate, int siteCount, long startTime) {
-        this(seed, rate, siteCount, startTime, 0);
+        this(seed, rate, siteCount, startTime, new Schedule(0, 0, 0));
     }
 
-    /** Creates a generator whose noise and storms grow quadratically to {@code rate} in the first {@code rampTickCount} ticks. */
-    public SkyWatchTraffic(long seed, int rate, int siteCount, long startTime, long rampTickCount) {
+    /** Creates a generator whose load follows {@code schedule}. */
+    public SkyWatchTraffic(long seed, int rate, int siteCount, long startTime, Schedule schedule) {
         if (rate < 0 || siteCount < 1 || startTime % Timestamps.MICROSECOND != 0) {
             throw AustralisException.invalid("traffic needs rate >= 0, siteCount >= 1 and a startTime in whole "
                     + "microseconds, but got rate " + rate + ", siteCount " + siteCount + ", startTime " + startTime);
         }
         this.seed = seed;
         this.rate = rate;
-        this.rampTickCount = rampTickCount;
+        this.schedule = schedule;
         this.siteCount = siteCount;
         this.startTime = startTime;
         SplittableRandom random = createRandom(Sequence.CONSTANTS, 0, 0);
@@ -127,6 +140,7 @@ public final class SkyWatchTraffic {
                     6 + 0.5 * random.nextExponential());
         }
         appendStorm(builder, site, tick);
+        appendHotKey(builder, site, tick);
         for (Transient burst : listTransients(tick)) {
             appendTransient(builder, burst, site, tick);
         }
@@ -164,6 +178,7 @@ public final class SkyWatchTraffic {
     }
 
     private double computeRate(long tick) {
+        long rampTickCount = schedule.rampTickCount();
         return tick >= rampTickCount ? rate : rate * Math.pow((tick + 1.0) / rampTickCount, 2);
     }
 
@@ -188,8 +203,35 @@ public final class SkyWatchTraffic {
                     beams[beamRanks.drawRank(random)],
                     cells[random.nextInt(cells.length)],
                     3 * random.nextExponential(),
-                    6 + 2 * random.nextExponential());
+                    drawInterferenceSnr(random));
         }
+    }
+
+    /** Appends rows as bright as interference on one sky cell of one site. Their DM is uniform, so few filters drop them. */
+    private void appendHotKey(DetectionBuilder builder, int site, long tick) {
+        if (tick < schedule.firstHotKeyTick() || tick >= schedule.endHotKeyTick()) {
+            return;
+        }
+        SplittableRandom keyRandom = createRandom(Sequence.HOT_KEY, 0, 0);
+        if (keyRandom.nextInt(siteCount) != site) {
+            return;
+        }
+        int cell = keyRandom.nextInt(Distributions.CELL_COUNT);
+        SplittableRandom random = createRandom(Sequence.HOT_KEY_ROWS, site, tick);
+        int rowCount = Distributions.drawPoisson(random, rate * HOT_KEY_RATE_SHARE / TICKS_PER_SECOND);
+        for (int row = 0; row < rowCount; row++) {
+            builder.appendInCell(
+                    random,
+                    drawTime(random, getTickStart(tick), TICK_DURATION),
+                    beamsByRank[beamRanks.drawRank(random)],
+                    cell,
+                    random.nextDouble(1, 1000),
+                    drawInterferenceSnr(random));
+        }
+    }
+
+    private static double drawInterferenceSnr(SplittableRandom random) {
+        return 6 + 2 * random.nextExponential();
     }
 
     /** Lists the transients that can have a detection in {@code tick}. */

@@ -32,6 +32,14 @@ public enum QueryFamily {
         return name().toLowerCase(Locale.ROOT);
     }
 
+    /** Returns whether the query has an interval join, whose cost per row grows with the rate of the row's key. */
+    public boolean joinsStreams() {
+        return switch (this) {
+            case PAIR_COINCIDENCE, CONE_COINCIDENCE, RFI_VETO, COUNTERPART, TRANSIENT_ALERT -> true;
+            case SITE_CLUSTER, BEAM_HEALTH, SKY_HOTSPOT, BRIGHTEST, BURST_SESSION -> false;
+        };
+    }
+
     /** Returns the columns that are equal in the tentative and the stable form of one alert. */
     public List<String> getIdentityColumns() {
         return identityColumns;

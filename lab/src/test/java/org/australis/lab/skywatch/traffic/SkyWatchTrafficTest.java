@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.DoublePredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -48,6 +49,34 @@ class SkyWatchTrafficTest {
             int declinationBin = (int) ((Math.sin(Math.toRadians(batch.getDoubles(5)[row])) + 1) * 96);
             assertThat(batch.getInts(3)[row]).isEqualTo(declinationBin * 256 + raBin);
         }
+    }
+
+    @Test
+    void hotKeyAddsBrightRowsOfOneSiteAndCellInItsTicksOnly() {
+        SkyWatchTraffic traffic = new SkyWatchTraffic(1, 400_000, 60, START, new SkyWatchTraffic.Schedule(0, 5, 15));
+        Set<Long> otherTimesAndDms = IntStream.range(0, FIRST_SECOND.rowCount())
+                .mapToObj(row -> hashTimeAndDm(FIRST_SECOND, row))
+                .collect(Collectors.toSet());
+        Batch all = traffic.generateAllDetections(0, 20);
+        int[] addedRows = IntStream.range(0, all.rowCount())
+                .filter(row -> !otherTimesAndDms.contains(hashTimeAndDm(all, row)))
+                .toArray();
+        Batch added = all.gather(addedRows, addedRows.length);
+
+        assertThat(added.rowCount())
+                .isEqualTo(all.rowCount() - FIRST_SECOND.rowCount())
+                .isCloseTo(30_000, withinPercentage(3));
+        assertThat(added.slice(traffic.getTickStart(5), traffic.getTickStart(15))
+                        .rowCount())
+                .isEqualTo(added.rowCount());
+        assertThat(streamInts(added, 2).distinct()).hasSize(1);
+        assertThat(streamInts(added, 3).distinct()).hasSize(1);
+        assertThat(Arrays.stream(added.getDoubles(6)).average().orElseThrow()).isCloseTo(500.5, withinPercentage(2));
+        assertThat(Arrays.stream(added.getDoubles(7)).average().orElseThrow()).isCloseTo(8, withinPercentage(1));
+    }
+
+    private static long hashTimeAndDm(Batch batch, int row) {
+        return RowHash.mix(batch.times()[row]) ^ Double.doubleToLongBits(batch.getDoubles(6)[row]);
     }
 
     @Test
