@@ -83,6 +83,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ten-minute-split](ten-minute-split.md) | The first ten-minute split on 300 nodes |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |
 | [timestamp-cursor](timestamp-cursor.md) | The cursor, and the order of rows |
+| [trimmed-resend](trimmed-resend.md) | Resending rows that the retention has removed |
 | [value-index](value-index.md) | Joins on a hot key |
 | [wan-emulation](wan-emulation.md) | WAN emulation |
 | [why-a-cluster](why-a-cluster.md) | Why a cluster |

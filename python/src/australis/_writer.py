@@ -3,7 +3,6 @@
 from collections import deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any
 from urllib.parse import quote
 
 import numpy as np
@@ -43,7 +42,8 @@ class Writer:
         """Send all rows of the span `[boundary, until)`, in any order, and wait until they are durable.
 
         `until` defaults to one nanosecond after the latest row. After an error `boundary` is unchanged, and any
-        part of the rows may be committed; repeating the call is safe.
+        part of the rows may be committed; repeating the call is safe. The exception is the code `trimmed`: the span
+        is committed and `boundary` has advanced, but repeated rows could not be compared with the committed ones.
         """
         frame, times = self._sort_rows(convert_to_frame(self._table, rows))
         end = convert_to_nanoseconds(until, int(times[-1]) + 1 if len(times) else self._boundary)
@@ -56,8 +56,7 @@ class Writer:
         if len(times) and times[-1] >= end:
             raise AustralisError("invalid", f"row time {format_time(times[-1])} is not before until={format_time(end)}")
         if end > self._boundary:
-            self._send_span(frame, times, self._boundary, end)
-            self._boundary = end
+            self._send_span(frame, times, end)
 
     def send_boundary(self, until: TimeLike) -> None:
         """Declare that there are no further rows before `until`. Call it often while idle: queries wait for it."""
@@ -66,8 +65,7 @@ class Writer:
     def close_streams(self) -> None:
         """Close the streams permanently."""
         if self._boundary != END:
-            self._send_span(pd.DataFrame(), np.empty(0, np.int64), self._boundary, END)
-            self._boundary = END
+            self._send_span(pd.DataFrame(), np.empty(0, np.int64), END)
 
     def _sort_rows(self, frame: pd.DataFrame) -> tuple[pd.DataFrame, npt.NDArray[np.int64]]:
         if len(frame) == 0:
@@ -81,17 +79,30 @@ class Writer:
         order = np.argsort(times, kind="stable")
         return frame.iloc[order], times[order]
 
-    def _send_span(self, frame: pd.DataFrame, times: npt.NDArray[np.int64], start: int, end: int) -> None:
-        """Overlap the encoding, transfer and commit of consecutive requests."""
+    def _send_span(self, frame: pd.DataFrame, times: npt.NDArray[np.int64], end: int) -> None:
+        """Advance the boundary to `end`. Overlap the encoding, transfer and commit of consecutive requests."""
         path = f"/v1/tables/{quote(self._table.name, safe='')}/segments"
-        requests: deque[Future[Any]] = deque()
+        trimmed_errors: list[AustralisError] = []
+
+        def send_body(body: bytes) -> None:
+            try:
+                self._transport.request_json(path, body)
+            except AustralisError as error:
+                if error.code != "trimmed":
+                    raise
+                trimmed_errors.append(error)
+
+        requests: deque[Future[None]] = deque()
         with ThreadPoolExecutor(_MAX_CONCURRENT_REQUEST_COUNT) as executor:
-            for body in self._encode_span(frame, times, start, end):
+            for body in self._encode_span(frame, times, self._boundary, end):
                 if len(requests) == _MAX_CONCURRENT_REQUEST_COUNT:
                     requests.popleft().result()
-                requests.append(executor.submit(self._transport.request_json, path, body))
+                requests.append(executor.submit(send_body, body))
             for request in requests:
                 request.result()
+        self._boundary = end
+        if trimmed_errors:
+            raise trimmed_errors[0]
 
     def _encode_span(self, frame: pd.DataFrame, times: npt.NDArray[np.int64], start: int, end: int) -> Iterator[bytes]:
         """Yield one request body, or bisect the span if it is too large. Rows of equal time stay in one segment."""

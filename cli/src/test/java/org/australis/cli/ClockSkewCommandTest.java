@@ -2,11 +2,7 @@ package org.australis.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,22 +68,7 @@ class ClockSkewCommandTest extends SingleNodeFixture {
     }
 
     private static HttpResponse<String> postFutureRow(String table) throws IOException, InterruptedException {
-        String url = new ObjectMapper()
-                .readTree(runCommand("status", "--json").assertSuccess().output())
-                .at("/nodes/0/url")
-                .asText();
-        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/v1/tables/" + table + "/segments"))
-                .header(
-                        "Authorization",
-                        "Bearer "
-                                + Files.readString(directory.resolve("admin.token"))
-                                        .strip())
-                .POST(HttpRequest.BodyPublishers.ofString("""
-                        {"segments": [{"stream": "1", "from": null, "to": null,
-                          "rows": [{"ts": "2172-01-08T05:00:00Z", "n": 99}]}]}"""))
-                .build();
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            return client.send(request, HttpResponse.BodyHandlers.ofString());
-        }
+        return postSegments(table, """
+                {"stream": "1", "from": null, "to": null, "rows": [{"ts": "2172-01-08T05:00:00Z", "n": 99}]}""");
     }
 }

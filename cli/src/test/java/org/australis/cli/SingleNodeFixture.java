@@ -1,6 +1,11 @@
 package org.australis.cli;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -87,6 +92,25 @@ abstract class SingleNodeFixture {
 
     static void appendText(Path file, String text) throws IOException {
         Files.writeString(file, text, StandardOpenOption.APPEND);
+    }
+
+    /** Sends comma-separated segments in JSON to the HTTP API. */
+    static HttpResponse<String> postSegments(String table, String segments) throws IOException, InterruptedException {
+        String url = new ObjectMapper()
+                .readTree(runCommand("status", "--json").assertSuccess().output())
+                .at("/nodes/0/url")
+                .asText();
+        HttpRequest request = HttpRequest.newBuilder(URI.create(url + "/v1/tables/" + table + "/segments"))
+                .header(
+                        "Authorization",
+                        "Bearer "
+                                + Files.readString(directory.resolve("admin.token"))
+                                        .strip())
+                .POST(HttpRequest.BodyPublishers.ofString("{\"segments\": [" + segments + "]}"))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
+        }
     }
 
     static CommandResult runWithInput(String text, Object... arguments) {

@@ -8,10 +8,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.australis.client.source.SourceJournal;
 import org.australis.client.source.SourceSender;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.admin.Futures;
 import org.australis.runtime.LockedStorage;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +44,7 @@ public final class Source implements AutoCloseable {
         sender = new SourceSender(endpoint, definition.name(), journal, options.holeListener(), options.pauseHandler());
         List<CompletableFuture<Void>> recoveredSegments = new ArrayList<>();
         sender.visitPendingSegments((acknowledgement, byteCount) -> {
-            recoveredSegments.add(acknowledgement);
+            recoveredSegments.add(Futures.recoverError(acknowledgement, AustralisException.Code.TRIMMED, _ -> {}));
             quota.addSegment(byteCount, loop.process().submit(() -> acknowledgement));
         });
         recoveryCompletion = loop.process()
@@ -81,7 +83,8 @@ public final class Source implements AutoCloseable {
      * @param to {@code Timestamps.END} closes the streams
      * @param rows all columns of the table; the arrays must not be modified afterwards
      * @return completes on the event loop when every ingest member has synced the rows, or fails with INVALID, NOT_FOUND
-     *     or CONFLICT if they are refused. Cancelling it stops the resending.
+     *     or CONFLICT if they are refused. TRIMMED is no refusal: the span is committed, but a resend could not be compared.
+     *     Cancelling it stops the resending.
      */
     public CompletableFuture<Void> send(List<String> streams, long from, long to, Batch rows) {
         List<String> streamNames = List.copyOf(streams);
@@ -126,7 +129,8 @@ public final class Source implements AutoCloseable {
         return quota.getUnacknowledgedBytes();
     }
 
-    /** Waits until every segment is acknowledged. Throws as soon as one has been refused since the last call. */
+    /** Waits until every segment is acknowledged. Throws as soon as one has been refused since the last call.
+     * Throws TRIMMED only once all other segments are acknowledged. */
     public void flush() {
         quota.waitForAcknowledgements();
     }

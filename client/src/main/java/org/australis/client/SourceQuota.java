@@ -23,6 +23,9 @@ final class SourceQuota {
     private long unsyncedBytes;
     private int segmentCount;
     private @Nullable AustralisException firstFailure;
+    /** It is reported after all other outcomes, so that it hides no refusal. */
+    private @Nullable AustralisException firstTrimmedOutcome;
+
     private boolean closed;
 
     SourceQuota(ClientLoop loop, String table, long maxUnacknowledgedBytes) {
@@ -67,8 +70,9 @@ final class SourceQuota {
 
     synchronized void waitForAcknowledgements() {
         loop.waitUntil(this, () -> segmentCount == 0 || firstFailure != null);
-        AustralisException failure = firstFailure;
+        AustralisException failure = firstFailure != null ? firstFailure : firstTrimmedOutcome;
         firstFailure = null;
+        firstTrimmedOutcome = null;
         if (failure != null) {
             throw ClientLoop.copyError(failure);
         }
@@ -103,7 +107,9 @@ final class SourceQuota {
     private synchronized void finishSegment(long segmentBytes, @Nullable AustralisException error) {
         unacknowledgedBytes -= segmentBytes;
         segmentCount--;
-        if (firstFailure == null && error != null && !(error.getCause() instanceof CancellationException)) {
+        if (error != null && error.code() == AustralisException.Code.TRIMMED) {
+            firstTrimmedOutcome = firstTrimmedOutcome == null ? error : firstTrimmedOutcome;
+        } else if (firstFailure == null && error != null && !(error.getCause() instanceof CancellationException)) {
             firstFailure = error;
         }
         notifyAll();

@@ -15,7 +15,12 @@ public class AustralisException extends RuntimeException {
         CORRUPT,
         INTERNAL,
         /** The credential is valid, but its role does not permit the request. */
-        FORBIDDEN
+        FORBIDDEN,
+        /**
+         * A segment's whole span is committed, so its source continues. But it is not acknowledged, because some of its
+         * rows could not be compared with the committed ones, which the retention has removed.
+         */
+        TRIMMED
     }
 
     private final Code code;

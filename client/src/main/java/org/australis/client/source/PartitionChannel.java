@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.source.Hole;
@@ -195,10 +196,10 @@ final class PartitionChannel implements MemberConnection.Listener {
         if (hole != null && !unfinishedIds.isEmpty() && unfinishedIds.getFirst() == segment.id) {
             holeMonitor.recordHole(hole, endpoint.monotonicNanos());
         }
-        if (receipt.refusal() != null) {
+        if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.TRIMMED) {
             segment.complete(receipt.refusal());
         } else {
-            segment.acknowledge(receipt.details().abandonedRows(), endpoint.scheduler());
+            segment.acknowledge(receipt.details().abandonedRows(), receipt.refusal(), endpoint.scheduler());
         }
     }
 

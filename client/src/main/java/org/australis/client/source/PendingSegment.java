@@ -64,13 +64,13 @@ final class PendingSegment {
     }
 
     /** Acknowledges the segment once the pause handler has stored the rows at the indexes {@code abandonedRows}. */
-    void acknowledge(BitSet abandonedRows, Scheduler scheduler) {
+    void acknowledge(BitSet abandonedRows, @Nullable AustralisException trimmedOutcome, Scheduler scheduler) {
         if (future.isDone() || storingRows) {
             return;
         }
         PauseHandler handler = pauseHandler;
         if (handler == null || abandonedRows.isEmpty()) {
-            complete(null);
+            complete(trimmedOutcome);
             return;
         }
         storingRows = true;
@@ -81,7 +81,7 @@ final class PendingSegment {
                     handler.storeAbandonedRows(BatchCodec.decode(encodedRows).gather(indexes, indexes.length));
                     return true;
                 }),
-                _ -> complete(null),
+                _ -> complete(trimmedOutcome),
                 // UNAVAILABLE keeps the segment in a spool directory.
                 error -> complete(new AustralisException(
                         AustralisException.Code.UNAVAILABLE,
@@ -111,7 +111,7 @@ final class PendingSegment {
     boolean isRetriable(AustralisException error) {
         return !future.isCancelled()
                 && switch (error.code()) {
-                    case INVALID, CONFLICT, LIMIT_EXCEEDED -> false;
+                    case INVALID, CONFLICT, LIMIT_EXCEEDED, TRIMMED -> false;
                     case NOT_FOUND -> recovered;
                     default -> true;
                 };

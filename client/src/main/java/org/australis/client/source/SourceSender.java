@@ -115,7 +115,7 @@ public final class SourceSender {
     /**
      * Sends all rows that {@code streams} have in {@code [from, to)}. The future completes when every ingest member has
      * synced them, and fails with INVALID, NOT_FOUND, LIMIT_EXCEEDED, CONFLICT, FORBIDDEN or UNAUTHORIZED if they are
-     * refused. Cancelling it stops the resending; the segment may still be committed.
+     * refused, or with TRIMMED. Cancelling it stops the resending; the segment may still be committed.
      *
      * @param streams of one region
      * @param from {@code Timestamps.BEGINNING} for the start of the streams
@@ -193,7 +193,7 @@ public final class SourceSender {
 
     private void removeSegment(PendingSegment segment, @Nullable AustralisException error) {
         if (error == null || journal == null || !segment.isRetriable(error)) {
-            segment.releaseRows(error == null);
+            segment.releaseRows(error == null || error.code() == AustralisException.Code.TRIMMED);
         }
         unacknowledgedBytes -= segment.getByteCount();
         pendingSegments.remove(segment.id);

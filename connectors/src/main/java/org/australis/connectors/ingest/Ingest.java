@@ -111,6 +111,7 @@ public final class Ingest {
                 source.sync();
                 directory.deleteFiles();
             }
+            progress.requireAllCompared();
         }
     }
 

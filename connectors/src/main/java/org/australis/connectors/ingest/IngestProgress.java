@@ -36,6 +36,7 @@ final class IngestProgress implements AutoCloseable {
     private long abandonedRowCount;
 
     private String pausedStream = "";
+    private long uncomparedRowCount;
     private long acknowledgedRowCount;
     private long unacknowledgedSegmentCount;
     private long boundary = Timestamps.BEGINNING;
@@ -107,13 +108,34 @@ final class IngestProgress implements AutoCloseable {
         lines.forEach(messages);
     }
 
-    synchronized void addSegment(int rowCount, long to, CompletableFuture<Void> acknowledgement) {
+    /** Returns a future that succeeds when the segment's span is committed, also if its rows could not be compared. */
+    synchronized CompletableFuture<Void> addSegment(int rowCount, long to, CompletableFuture<Void> acknowledgement) {
         sentRowCount += rowCount;
         boundary = to;
         if (unacknowledgedSegmentCount++ == 0) {
             waitStartNanos = System.nanoTime();
         }
-        Futures.addCallbacks(acknowledgement, _ -> finishSegment(rowCount, null), error -> finishSegment(0, error));
+        CompletableFuture<Void> commit = Futures.recoverError(
+                acknowledgement, AustralisException.Code.TRIMMED, _ -> addUncomparedRows(rowCount));
+        Futures.addCallbacks(
+                commit,
+                _ -> finishSegment(acknowledgement.isCompletedExceptionally() ? 0 : rowCount, null),
+                error -> finishSegment(0, error));
+        return commit;
+    }
+
+    /** Throws TRIMMED if rows repeat committed spans, but could not be compared with the committed rows. */
+    synchronized void requireAllCompared() {
+        if (uncomparedRowCount > 0) {
+            throw new AustralisException(
+                    AustralisException.Code.TRIMMED,
+                    "all input is sent, but " + uncomparedRowCount
+                            + " rows are not acknowledged: their segments overlap committed rows that the retention has removed, so they could not be compared. Skip committed spans with --resume");
+        }
+    }
+
+    private synchronized void addUncomparedRows(int rowCount) {
+        uncomparedRowCount += rowCount;
     }
 
     /** Throws the error of the first segment that the cluster has refused, if any. */

@@ -260,7 +260,7 @@ final class SpoolRecovery implements AutoCloseable {
         CompletableFuture<Void> completion = source.getRecoveryCompletion();
         openSpools.add(
                 new OpenSpool(directory, source, completion, heldRows, heldEnd, findUnconfirmedBoundaries(recovery)));
-        progress.addSegment(0, Timestamps.BEGINNING, completion);
+        CompletableFuture<Void> _ = progress.addSegment(0, Timestamps.BEGINNING, completion);
         messages.accept("recovered " + recovery.segmentCount() + " unacknowledged segments and " + allRows.rowCount()
                 + " unsent rows from " + directory.path());
         return true;

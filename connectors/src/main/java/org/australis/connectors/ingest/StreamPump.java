@@ -205,8 +205,9 @@ final class StreamPump {
                 progress.waitForAcknowledgements();
             }
             progress.requireNoFailure();
-            acknowledgements.add(source.send(segment.streams(), segment.from(), segment.to(), segment.rows()));
-            progress.addSegment(segment.rows().rowCount(), to, acknowledgements.getLast());
+            CompletableFuture<Void> acknowledgement =
+                    source.send(segment.streams(), segment.from(), segment.to(), segment.rows());
+            acknowledgements.add(progress.addSegment(segment.rows().rowCount(), to, acknowledgement));
             if (segment.endsResend()) {
                 progress.waitForAcknowledgements();
             }

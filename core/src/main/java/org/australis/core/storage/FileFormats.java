@@ -16,6 +16,8 @@ public final class FileFormats {
 
     public static final FileFormat INGEST_MEMBERSHIP = new FileFormat("AIMB", 1);
 
+    public static final FileFormat INGEST_DIGESTS = new FileFormat("AIDG", 1);
+
     public static final FileFormat REPLICA_CHECKPOINT = new FileFormat("ACKP", 2);
 
     public static final FileFormat OUTPUT_LOG = new FileFormat("ASEG", 1);
@@ -35,6 +37,7 @@ public final class FileFormats {
             INGEST_LOG,
             INGEST_CHECKPOINT,
             INGEST_MEMBERSHIP,
+            INGEST_DIGESTS,
             REPLICA_CHECKPOINT,
             OUTPUT_LOG,
             OVERLAY_SPILL,

@@ -24,7 +24,7 @@ public record FaultRunOptions(
     private static final int MAX_REGION_COUNT = 32;
     /** A segment of the HTTP site must fit in a request body. */
     private static final int MAX_RATE_PER_REGION = 500_000;
-    /** A resend of trimmed rows is refused, so the retention must exceed a fault and its correction. */
+    /** A resend of trimmed rows may not be acknowledged, so the retention must exceed a fault and its correction. */
     private static final Duration MIN_RETENTION = Duration.ofMinutes(1);
 
     public FaultRunOptions {

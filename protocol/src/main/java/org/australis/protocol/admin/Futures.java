@@ -62,4 +62,17 @@ public final class Futures {
         addCallbacks(future, value -> timer.cancel(), error -> timer.cancel());
         return future;
     }
+
+    /** Returns a future that succeeds also if {@code future} fails with {@code code}, after {@code handler} has the error. */
+    public static CompletableFuture<Void> recoverError(
+            CompletableFuture<Void> future, AustralisException.Code code, Consumer<AustralisException> handler) {
+        return future.exceptionallyCompose(thrown -> {
+            AustralisException error = unwrapError(thrown);
+            if (error.code() != code) {
+                return CompletableFuture.failedFuture(thrown);
+            }
+            handler.accept(error);
+            return CompletableFuture.completedFuture(null);
+        });
+    }
 }

@@ -24,8 +24,20 @@ record SegmentDelivery(Source source, SegmentMerger merger, SegmentRequest reque
         try {
             groups.forEach(group -> acknowledgements.add(sendGroup(group)));
             long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(ACKNOWLEDGEMENT_TIMEOUT_SECONDS);
+            AustralisException trimmedOutcome = null;
             for (int index = 0; index < groups.size(); index++) {
-                waitForGroup(groups.get(index), acknowledgements.get(index), deadlineNanos);
+                try {
+                    waitForGroup(groups.get(index), acknowledgements.get(index), deadlineNanos);
+                } catch (AustralisException error) {
+                    if (error.code() != AustralisException.Code.TRIMMED) {
+                        throw error;
+                    }
+                    // It says that all spans of the request are committed, so the other outcomes come first.
+                    trimmedOutcome = trimmedOutcome == null ? error : trimmedOutcome;
+                }
+            }
+            if (trimmedOutcome != null) {
+                throw trimmedOutcome;
             }
         } finally {
             acknowledgements.forEach(acknowledgement -> acknowledgement.cancel(false));
@@ -48,7 +60,9 @@ record SegmentDelivery(Source source, SegmentMerger merger, SegmentRequest reque
             acknowledgement.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         } catch (ExecutionException exception) {
             AustralisException error = Futures.unwrapError(Objects.requireNonNull(exception.getCause()));
-            if (group.size() == 1 || error.code() == AustralisException.Code.UNAVAILABLE) {
+            if (group.size() == 1
+                    || error.code() == AustralisException.Code.UNAVAILABLE
+                    || error.code() == AustralisException.Code.TRIMMED) {
                 throw new AustralisException(error.code(), position + error.getMessage(), error);
             }
             int middle = group.size() / 2;

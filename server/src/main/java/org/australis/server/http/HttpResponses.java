@@ -43,6 +43,7 @@ public final class HttpResponses {
             case FORBIDDEN -> HttpResponseStatus.FORBIDDEN;
             case NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case CONFLICT -> HttpResponseStatus.CONFLICT;
+            case TRIMMED -> HttpResponseStatus.GONE;
             case LIMIT_EXCEEDED -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
             case CORRUPT, INTERNAL -> HttpResponseStatus.INTERNAL_SERVER_ERROR;

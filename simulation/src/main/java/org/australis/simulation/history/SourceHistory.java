@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.client.source.SourceSender;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
@@ -240,8 +241,15 @@ public final class SourceHistory {
         SourceSender sender = senders.get(segment.table());
         if (sender != null) {
             Futures.addCallbacks(
-                    sender.send(
-                            InputData.listStreams(segment.table(), site), segment.from(), segment.to(), segment.rows()),
+                    // Resends are identical, so TRIMMED means that these rows are committed.
+                    Futures.recoverError(
+                            sender.send(
+                                    InputData.listStreams(segment.table(), site),
+                                    segment.from(),
+                                    segment.to(),
+                                    segment.rows()),
+                            AustralisException.Code.TRIMMED,
+                            _ -> {}),
                     _ -> {
                         outstandingIndexes.clear(index);
                         if (segment.table().equals(InputData.EVENTS)) {

@@ -2,6 +2,7 @@ package org.australis.cluster.ingest.admission;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import org.australis.cluster.ingest.StreamState;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.replication.Member;
@@ -28,17 +29,21 @@ public final class Sequencer {
     /**
      * Appends those parts of a segment that the log lacks, if the other parts equal the log. Otherwise appends nothing.
      *
-     * @return null, or a CONFLICT that holds once the present log is committed, or UNAVAILABLE to have it sent again
+     * @return null; or CONFLICT, or TRIMMED after appending, which hold once the present log is committed; or UNAVAILABLE
+     *     to have it sent again
      */
     public @Nullable AustralisException admit(Primary primary, SegmentRows source, long originNanos) {
         PartitionStore store = member.getStore();
         PartitionState logged = store.getLogged();
         LogEntry.Segment segment = source.segment();
+        AustralisException trimmedOutcome = null;
         for (StreamSpan overlap : StreamSpan.collect(
                 segment.streams(),
                 stream -> logged.getStream(stream).getCoverage().intersect(segment.from(), segment.to()))) {
             AustralisException refusal = compareOverlap(source, overlap);
-            if (refusal != null) {
+            if (refusal != null && refusal.code() == AustralisException.Code.TRIMMED) {
+                trimmedOutcome = refusal;
+            } else if (refusal != null) {
                 return refusal;
             }
         }
@@ -53,7 +58,7 @@ public final class Sequencer {
             SegmentRows piece = source.cut(gap, store.getColumns());
             primary.append(piece.encoded(), piece.rows(), originNanos);
         }
-        return null;
+        return trimmedOutcome;
     }
 
     private @Nullable AustralisException checkGap(Primary primary, LogEntry.Segment segment, StreamSpan gap) {
@@ -101,30 +106,38 @@ public final class Sequencer {
             return null;
         }
         long retainedFrom = store.getLog().getRetainedFrom();
-        if (part.from() < retainedFrom
-                && member.isHistoryComplete()
-                && !segment.mayHaveRowsIn(part.from(), retainedFrom)) {
-            // A long empty beginning, as after a pause, has no row that could be lost.
-            if (retainedFrom >= part.to()) {
-                return null;
-            }
-            part = new StreamSpan(part.streams(), retainedFrom, part.to());
-        }
-        if (part.from() < retainedFrom) {
+        Optional<Boolean> isTrimmedPartEqual = compareTrimmedPart(
+                source, streams, new StreamSpan(part.streams(), part.from(), Math.min(part.to(), retainedFrom)));
+        part = new StreamSpan(part.streams(), Math.max(part.from(), retainedFrom), part.to());
+        if (!isTrimmedPartEqual.orElse(true) || (part.from() < part.to() && !store.hasEqualRows(part, source))) {
             return createError(
-                    member.isHistoryComplete() ? AustralisException.Code.CONFLICT : AustralisException.Code.UNAVAILABLE,
+                    AustralisException.Code.CONFLICT,
                     segment,
                     streams.getFirst(),
-                    "it overlaps committed rows before " + Timestamps.format(retainedFrom)
-                            + ", which are no longer retained");
+                    describeConflict(streams.getFirst(), overlap));
         }
-        return store.hasEqualRows(part, source)
+        return isTrimmedPartEqual.isPresent()
                 ? null
                 : createError(
-                        AustralisException.Code.CONFLICT,
+                        member.isHistoryComplete()
+                                ? AustralisException.Code.TRIMMED
+                                : AustralisException.Code.UNAVAILABLE,
                         segment,
                         streams.getFirst(),
-                        describeConflict(streams.getFirst(), overlap));
+                        "its span is committed, so continue at its end; but its rows before "
+                                + Timestamps.format(retainedFrom)
+                                + " could not be compared with the committed ones, which are no longer retained");
+    }
+
+    /** Returns whether the rows of a part before the retained ones are equal, or empty if that is unknown. */
+    private Optional<Boolean> compareTrimmedPart(SegmentRows source, List<StreamProgress> streams, StreamSpan part) {
+        if (part.from() >= part.to()
+                || (!source.segment().mayHaveRowsIn(part.from(), part.to())
+                        && streams.stream()
+                                .allMatch(stream -> stream.getAbandonedSpans().contains(part.from(), part.to())))) {
+            return Optional.of(true);
+        }
+        return member.getStore().compareTrimmedRows(part, source);
     }
 
     private static String describeConflict(StreamProgress stream, StreamSpan overlap) {

@@ -174,7 +174,7 @@ public final class SourceGateway {
             SegmentSelection selection = SegmentSelection.selectPart(store, segment, message.toleratesPause());
             SegmentRows part = selection.segment();
             AustralisException refusal = part == null ? null : sequencer.admit(primary, part, originNanos);
-            if (refusal == null && selection.isDeferred()) {
+            if ((refusal == null || refusal.code() == AustralisException.Code.TRIMMED) && selection.isDeferred()) {
                 return new MemberMessage.Receipt(message.id(), null, null, selection.details());
             }
             if (refusal == null || refusal.code() != AustralisException.Code.UNAVAILABLE) {

@@ -205,15 +205,22 @@ public final class EntryLog {
         return end;
     }
 
-    /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */
-    public void trim(long maxIndex, long time) {
-        while (chunks.size() > 1) {
-            Chunk chunk = chunks.firstEntry().getValue();
+    /** Returns the first index that {@link #trim} keeps. */
+    public long findTrimEndIndex(long maxIndex, long time) {
+        for (Chunk chunk : chunks.headMap(chunks.lastKey()).values()) {
             if (chunk.getEndIndex() > maxIndex + 1
                     || Objects.requireNonNull(chunk.getSummary()).getRowsEnd() > time) {
-                return;
+                return chunk.getFirstIndex();
             }
-            chunks.pollFirstEntry();
+        }
+        return chunks.lastKey();
+    }
+
+    /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */
+    public void trim(long maxIndex, long time) {
+        long endIndex = findTrimEndIndex(maxIndex, time);
+        while (chunks.firstKey() < endIndex) {
+            Chunk chunk = chunks.pollFirstEntry().getValue();
             loadedChunks.remove(chunk);
             directory.deleteChunk(chunk);
             if (chunk.equals(contiguousChunk)) {

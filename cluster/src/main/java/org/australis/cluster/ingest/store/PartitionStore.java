@@ -3,6 +3,7 @@ package org.australis.cluster.ingest.store;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.EncodedEntry;
@@ -34,6 +35,7 @@ public final class PartitionStore {
     private final SnapshotFile checkpointFile;
     private final EntryLog log;
     private final RowLog rows;
+    private final TrimmedDigests trimmedDigests;
     private final OfferLog offers;
     private final MemberView view;
     private final UnrepairedFiles unrepairedFiles;
@@ -55,6 +57,7 @@ public final class PartitionStore {
         checkpointIndex = committed.getLastIndex();
         log = new EntryLog(environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd());
         rows = new RowLog(environment.clock(), log);
+        trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
         offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
         unrepairedFiles = new UnrepairedFiles(environment.storage(), directory);
         logged = replayUncommittedEntries();
@@ -225,6 +228,7 @@ public final class PartitionStore {
 
     /** Writes a checkpoint if there is progress, and deletes the oldest rows before {@code time} that one covers. */
     public void checkpointAndTrim(long time) {
+        trimmedDigests.storeDigests(log.findTrimEndIndex(checkpointIndex, time));
         log.trim(checkpointIndex, time);
         if (committed.getLastIndex() > checkpointIndex) {
             writeCheckpoint(() -> {});
@@ -250,10 +254,16 @@ public final class PartitionStore {
         return rows.hasEqualRows(log.getContiguousStart(), part, segment.segment(), segment::rows, getColumns());
     }
 
+    /** Like {@link #hasEqualRows} for a part before the retained rows. The result is empty if the digests cannot tell. */
+    public Optional<Boolean> compareTrimmedRows(StreamSpan part, SegmentRows segment) {
+        return rows.compareTrimmedRows(trimmedDigests, part, segment, getColumns());
+    }
+
     /** Closes the files. No further callback runs. */
     public void close() {
         view.resetListeners();
         checkpointFile.close();
+        trimmedDigests.close();
         log.close();
         offers.getLog().close();
     }

@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.store;
 
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
@@ -53,7 +54,24 @@ final class RowLog {
             long minIndex, StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
         Fingerprint expected = new Fingerprint();
         expected.add(part, segment, rows, columns);
+        return matchesFingerprint(expected, new Fingerprint(), minIndex, part, columns);
+    }
+
+    /** The result is empty if a trimmed segment is unknown, or has rows both inside and outside the part. */
+    Optional<Boolean> compareTrimmedRows(
+            TrimmedDigests digests, StreamSpan part, SegmentRows segment, StreamColumns columns) {
         Fingerprint actual = new Fingerprint();
+        if (!digests.visitSegments(part.from(), part.to(), trimmed -> actual.tryAddUncut(part, trimmed))) {
+            return Optional.empty();
+        }
+        Fingerprint expected = new Fingerprint();
+        expected.add(part, segment.segment(), segment::rows, columns);
+        return Optional.of(matchesFingerprint(expected, actual, log.getContiguousStart(), part, columns));
+    }
+
+    /** Adds the entries from {@code minIndex} on to {@code actual}, and compares it with {@code expected}. */
+    private boolean matchesFingerprint(
+            Fingerprint expected, Fingerprint actual, long minIndex, StreamSpan part, StreamColumns columns) {
         log.visitSegments(minIndex, part.from(), part.to(), (index, stored) -> {
             actual.add(part, stored, () -> readRows(index), columns);
             return actual.rowCount <= expected.rowCount;
@@ -66,20 +84,28 @@ final class RowLog {
         private long digest;
 
         void add(StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
-            if (!segment.mayHaveRowsIn(part.from(), part.to())
-                    || !segment.streams().intersects(part.streams())) {
-                return;
-            }
-            if (part.from() <= segment.firstRowTime()
-                    && segment.rowsEnd() <= part.to()
-                    && part.streams().equals(segment.streams())) {
-                rowCount += segment.rowCount();
-                digest += segment.digest();
-            } else {
+            if (!tryAddUncut(part, segment)) {
                 Batch selected = columns.selectRows(segment, rows.get(), part);
                 rowCount += selected.rowCount();
                 digest += RowHash.computeDigest(selected);
             }
+        }
+
+        /** Adds a segment whose rows are all inside the part, or all outside. Returns false for any other. */
+        boolean tryAddUncut(StreamSpan part, LogEntry.Segment segment) {
+            if (!segment.mayHaveRowsIn(part.from(), part.to())
+                    || !segment.streams().intersects(part.streams())) {
+                return true;
+            }
+            boolean isInside = part.from() <= segment.firstRowTime()
+                    && segment.rowsEnd() <= part.to()
+                    && (part.streams().equals(segment.streams())
+                            || segment.streams().stream().allMatch(part.streams()::get));
+            if (isInside) {
+                rowCount += segment.rowCount();
+                digest += segment.digest();
+            }
+            return isInside;
         }
     }
 }
