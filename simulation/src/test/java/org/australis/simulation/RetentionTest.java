@@ -157,6 +157,8 @@ class RetentionTest {
         return simulation.getWorld().listProcesses().stream()
                 .flatMap(process -> process.getDisk().listFiles().stream())
                 .filter(path -> path.startsWith("ingest/") && path.contains("/log/"))
+                // A table with a primary key keeps every row.
+                .filter(path -> !path.startsWith("ingest/" + InputData.VERSIONS + "@"))
                 .count();
     }
 }
