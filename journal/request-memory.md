@@ -14,8 +14,8 @@ Limits counted bytes on the wire, and the heap holds objects.
 ## Decision
 
 1. **Reserve the heap size.** `MemoryBudget` is a share of the heap from which a request reserves its estimated size, or gets
-   `unavailable`. An idle budget admits any one request, so a request within its limits never fails for good. There are four: parsed HTTP requests and
-   responses, scripts, status requests, and partly received client messages. One common budget would let a script that waits for
+   `unavailable`. An idle budget admits any one request, so a request within its limits never fails for good. There are five: parsed HTTP requests and
+   responses, scripts, listings of `SHOW`, status requests, and partly received client messages. One common budget would let a script that waits for
    the catalog refuse segments.
 2. **Merge.** The single-stream segments of a request that share a span and region travel as one. A refused merged segment is
    bisected, so the error still names `segments[i]`. Sending the parts singly after a refusal would cost 30,000 log entries.
@@ -34,6 +34,7 @@ Single runs on a loaded machine, so the times show only the order of magnitude. 
 | 65,536 streams, a query, `status` and `SHOW STREAMS` | 82 MB live. This is the limit on streams. |
 | 2,000 `CREATE QUERY` in one script | 5.5 s, 42 MB live |
 | Eight clients that each send two 16 MB segments at once | All acknowledged, but after 50 s: a connection whose message does not fit the budget is closed, and backs off |
+| 200 concurrent native `SHOW STREAMS` of 30,000 streams | Ended the node while only the script's text was reserved. A script with `SHOW` now reserves for its listing. |
 
 Six nodes, 600 streams, five HTTP requests per second, each resent after a 503, and a split of 30 s:
 

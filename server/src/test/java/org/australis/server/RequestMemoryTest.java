@@ -14,11 +14,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
+import org.australis.protocol.admin.Futures;
 import org.australis.runtime.ClusterDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +107,22 @@ class RequestMemoryTest {
 
         runConcurrently(40, index -> createPost("/v1/tables/beams/segments", formatSegments(index % 4, "1")));
         runConcurrently(40, _ -> createRequest("/v1/status"));
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            assertThat(IntStream.range(0, 200)
+                            .mapToObj(_ -> CompletableFuture.supplyAsync(
+                                            () -> client.executeSql("SHOW STREAMS")
+                                                    .getFirst()
+                                                    .rows()
+                                                    .size(),
+                                            threads)
+                                    .exceptionally(error ->
+                                            Futures.unwrapError(error).code() == AustralisException.Code.UNAVAILABLE
+                                                    ? 0
+                                                    : -1))
+                            .toList())
+                    .extracting(CompletableFuture::join)
+                    .containsOnly(0, STREAM_COUNT);
+        }
         for (int second = 0; second < 4; second++) {
             String body = formatSegments(second, "1");
             TestCluster.waitUntil(

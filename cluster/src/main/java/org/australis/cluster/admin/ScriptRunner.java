@@ -33,6 +33,7 @@ final class ScriptRunner {
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final RegionTopology topology;
+    private final ListingAdmission listingAdmission;
     private final SchemaStatements schemaStatements;
     private final StreamStatements streamStatements;
     private final long measurementDeadlineNanos;
@@ -40,6 +41,7 @@ final class ScriptRunner {
     ScriptRunner(Endpoint endpoint, ReplicatedCatalog catalog, DraftCommitter committer, StreamAdministration streams) {
         this.endpoint = endpoint;
         this.catalog = catalog;
+        this.listingAdmission = new ListingAdmission(catalog, "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams);
         this.streamStatements = new StreamStatements(endpoint.config(), streams);
@@ -54,12 +56,18 @@ final class ScriptRunner {
     }
 
     CompletableFuture<SqlResponse> runScript(List<Statement> statements) {
-        CompletableFuture<SqlResponse> response = new CompletableFuture<>();
         if (statements.stream().filter(ScriptRunner::isSchemaChange).count() > MAX_SCHEMA_CHANGE_COUNT) {
             return CompletableFuture.failedFuture(new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
                     "a script has at most " + MAX_SCHEMA_CHANGE_COUNT + " statements on tables, views and queries"));
         }
+        return statements.stream().anyMatch(Statement.Show.class::isInstance)
+                ? listingAdmission.runRequest(() -> runStatements(statements))
+                : runStatements(statements);
+    }
+
+    private CompletableFuture<SqlResponse> runStatements(List<Statement> statements) {
+        CompletableFuture<SqlResponse> response = new CompletableFuture<>();
         runFrom(statements, new ArrayList<>(), 0, response);
         return response;
     }

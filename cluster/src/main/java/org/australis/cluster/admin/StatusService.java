@@ -76,7 +76,7 @@ public final class StatusService {
                 .register(
                         GET_NODE_REPORT,
                         request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
-        StatusAdmission admission = new StatusAdmission(catalog);
+        ListingAdmission admission = new ListingAdmission(catalog, "the status requests");
         endpoint.rpc().register(AdminMethods.GET_STATUS, request -> admission.runRequest(() -> getStatus(request)));
     }
 

@@ -6,22 +6,22 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.protocol.MemoryBudget;
-import org.australis.protocol.admin.ClusterStatus;
 
-/** Bounds the memory of concurrent status requests, each of which holds every stream and query. */
-final class StatusAdmission {
+/** Bounds the memory of concurrent requests that each list every stream and query. */
+final class ListingAdmission {
     private static final long BYTES_PER_STREAM = 1 << 10;
     private static final long BYTES_PER_QUERY = 8 << 10;
     private static final long OVERHEAD_BYTES = 16 << 10;
 
-    private final MemoryBudget budget = MemoryBudget.createHeapShare("the status requests", 8);
+    private final MemoryBudget budget;
     private final Catalog catalog;
 
-    StatusAdmission(Catalog catalog) {
+    ListingAdmission(Catalog catalog, String subject) {
+        budget = MemoryBudget.createHeapShare(subject, 8);
         this.catalog = catalog;
     }
 
-    CompletableFuture<ClusterStatus> runRequest(Supplier<CompletableFuture<ClusterStatus>> request) {
+    <T> CompletableFuture<T> runRequest(Supplier<CompletableFuture<T>> request) {
         long streamCount = catalog.getSnapshot().list(TableEntry.KIND).stream()
                 .mapToLong(table -> table.streams().size())
                 .sum();
