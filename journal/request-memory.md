@@ -44,6 +44,9 @@ Six nodes, 600 streams, five HTTP requests per second, each resent after a 503, 
 | One per stream | 0.4 s. At b29907f both ingest nodes exhausted their heap. |
 | One per stream, with 600 different spans, so that none is merged | 12.5 s |
 
+A client checks the size of its own request. The node's refusal alone was not enough: it closes a connection on which data is still
+arriving, and in one of four test runs a refused native script was reported as `unavailable`, probably because the reset discarded the refusal.
+
 ## Limits of this design
 
 - The estimates are constants, not measurements of each object.

@@ -8,6 +8,7 @@ import org.australis.protocol.rpc.Rpc;
 import org.australis.protocol.rpc.SessionRpc;
 import org.australis.protocol.security.Authenticator;
 import org.australis.protocol.security.BearerToken;
+import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionMessenger;
 
 /** Assembles endpoints. */
@@ -73,7 +74,11 @@ public final class Endpoints {
             Consumer<Throwable> failureListener) {
         SessionMessenger messenger = new SessionMessenger(
                 name, region, config, environment, credentials.token(), credentials.authenticator(), failureListener);
-        Rpc rpc = new SessionRpc(messenger, environment.scheduler(), failureListener);
+        Rpc rpc = new SessionRpc(
+                messenger,
+                environment.scheduler(),
+                listen ? Session.MAX_MESSAGE_BYTES : Session.MAX_CLIENT_MESSAGE_BYTES,
+                failureListener);
         if (listen) {
             messenger.acceptConnections();
             messenger.enableBridges(credentials.bridgeSecret());

@@ -91,7 +91,9 @@ class RequestMemoryTest {
             assertThatThrownBy(() -> client.executeSql(sql))
                     .isInstanceOfSatisfying(
                             AustralisException.class,
-                            error -> assertThat(error.code()).isEqualTo(AustralisException.Code.LIMIT_EXCEEDED));
+                            error -> assertThat(error.code())
+                                    .as(error.getMessage())
+                                    .isEqualTo(AustralisException.Code.LIMIT_EXCEEDED));
         }
         assertThat(client.executeSql("/* é€" + " ".repeat((16 << 20) - 20) + "*/ SHOW TABLES"))
                 .hasSize(1);

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class RpcChannel implements SessionHandler {
     private static final long IDLE_TIMEOUT_NANOS = 30 * Timestamps.SECOND;
     /** Leaves room for the call id and the method name. */
-    static final int MAX_BODY_BYTES = Session.MAX_MESSAGE_BYTES - 1024;
+    private static final int HEADER_BYTES = 1024;
+
+    static final int MAX_RESPONSE_BYTES = Session.MAX_MESSAGE_BYTES - HEADER_BYTES;
 
     private record Call<R>(RpcMethod<?, R> method, byte[] body, CompletableFuture<R> result, Scheduler.Timer timer) {
         void complete(byte[] response) {
@@ -35,6 +37,7 @@ final class RpcChannel implements SessionHandler {
 
     private final Scheduler scheduler;
     private final Session session;
+    private final int maxRequestBytes;
     private final Runnable closeListener;
     /** While the session is open, all of these have been sent. While it is not, none has. */
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
@@ -42,7 +45,8 @@ final class RpcChannel implements SessionHandler {
     private Scheduler.@Nullable Timer idleTimer;
     private long nextCallId;
 
-    RpcChannel(Messenger messenger, Scheduler scheduler, String nodeName, Runnable closeListener) {
+    RpcChannel(Messenger messenger, Scheduler scheduler, String nodeName, int maxMessageBytes, Runnable closeListener) {
+        maxRequestBytes = maxMessageBytes - HEADER_BYTES;
         this.scheduler = scheduler;
         this.closeListener = closeListener;
         session = messenger.connect(nodeName, Service.RPC, TrafficClass.CONTROL, this);
@@ -50,9 +54,10 @@ final class RpcChannel implements SessionHandler {
 
     <R> CompletableFuture<R> call(RpcMethod<?, R> method, Object request, long timeoutNanos) {
         byte[] body = Json.encode(request);
-        if (body.length > MAX_BODY_BYTES) {
+        if (body.length > maxRequestBytes) {
             scheduleCloseIfIdle();
-            return CompletableFuture.failedFuture(createSizeError("request", method.name(), body.length));
+            return CompletableFuture.failedFuture(
+                    createSizeError("request", method.name(), body.length, maxRequestBytes));
         }
         long callId = nextCallId++;
         Scheduler.Timer timer = scheduler.schedule(
@@ -64,11 +69,10 @@ final class RpcChannel implements SessionHandler {
         return call.result();
     }
 
-    static AustralisException createSizeError(String bodyKind, String methodName, int byteCount) {
+    static AustralisException createSizeError(String bodyKind, String methodName, int byteCount, int maxBytes) {
         return new AustralisException(
                 AustralisException.Code.LIMIT_EXCEEDED,
-                "the %s of %s has %s bytes, but the limit is %s"
-                        .formatted(bodyKind, methodName, byteCount, MAX_BODY_BYTES));
+                "the %s of %s has %s bytes, but the limit is %s".formatted(bodyKind, methodName, byteCount, maxBytes));
     }
 
     @Override

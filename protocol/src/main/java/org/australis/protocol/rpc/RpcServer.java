@@ -80,8 +80,8 @@ final class RpcServer implements SessionHandler {
     }
 
     private static void sendResponse(Session session, long callId, String methodName, byte[] body) {
-        if (body.length > RpcChannel.MAX_BODY_BYTES) {
-            throw RpcChannel.createSizeError("response", methodName, body.length);
+        if (body.length > RpcChannel.MAX_RESPONSE_BYTES) {
+            throw RpcChannel.createSizeError("response", methodName, body.length, RpcChannel.MAX_RESPONSE_BYTES);
         }
         if (body.length > Transport.MAX_FRAME_BYTES && !session.isWritable()) {
             throw new AustralisException(

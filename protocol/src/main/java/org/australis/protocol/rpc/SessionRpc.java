@@ -14,11 +14,19 @@ import org.australis.protocol.session.Service;
 public final class SessionRpc implements Rpc {
     private final Messenger messenger;
     private final Scheduler scheduler;
+    private final int maxMessageBytes;
     private final RpcServer server;
     private final Map<String, RpcChannel> channels = new HashMap<>();
 
-    /** {@code failureListener} gets each exception of a handler that is not an {@code AustralisException}. */
-    public SessionRpc(Messenger messenger, Scheduler scheduler, Consumer<Throwable> failureListener) {
+    /**
+     * Creates the caller and the server of one endpoint.
+     *
+     * @param maxMessageBytes the largest message that a node accepts from this endpoint
+     * @param failureListener gets each exception of a handler that is not an {@code AustralisException}
+     */
+    public SessionRpc(
+            Messenger messenger, Scheduler scheduler, int maxMessageBytes, Consumer<Throwable> failureListener) {
+        this.maxMessageBytes = maxMessageBytes;
         this.messenger = messenger;
         this.scheduler = scheduler;
         server = new RpcServer(failureListener);
@@ -28,7 +36,8 @@ public final class SessionRpc implements Rpc {
     @Override
     public <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
         return channels.computeIfAbsent(
-                        nodeName, key -> new RpcChannel(messenger, scheduler, key, () -> channels.remove(key)))
+                        nodeName,
+                        key -> new RpcChannel(messenger, scheduler, key, maxMessageBytes, () -> channels.remove(key)))
                 .call(method, request, timeoutNanos);
     }
 

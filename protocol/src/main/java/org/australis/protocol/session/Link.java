@@ -34,8 +34,6 @@ final class Link {
     private static final long STALL_NANOS = 400 * Timestamps.MILLISECOND;
 
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
-    /** The rows of the largest segment, and the names of its streams. */
-    static final int MAX_CLIENT_MESSAGE_BYTES = 25 << 20;
 
     /** The round trip of a long relayed path. */
     private static final long FIRST_FRAME_STALL_NANOS = 600 * Timestamps.MILLISECOND;
@@ -311,10 +309,10 @@ final class Link {
     }
 
     private void reserveClientMessage(int byteCount) {
-        if (byteCount > MAX_CLIENT_MESSAGE_BYTES) {
+        if (byteCount > Session.MAX_CLIENT_MESSAGE_BYTES) {
             AustralisException error = new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
-                    "a client's message has at most " + MAX_CLIENT_MESSAGE_BYTES + " bytes");
+                    "a client's message has at most " + Session.MAX_CLIENT_MESSAGE_BYTES + " bytes");
             refusePeer(error);
             throw error;
         }

@@ -11,6 +11,9 @@ import org.australis.protocol.security.Principal;
 public interface Session {
     int MAX_MESSAGE_BYTES = 64 << 20;
 
+    /** The largest message that a client may send: the rows of the largest segment, and the names of its streams. */
+    int MAX_CLIENT_MESSAGE_BYTES = 25 << 20;
+
     /** Returns the name of the node or client at the other end. */
     String getPeerName();
 
