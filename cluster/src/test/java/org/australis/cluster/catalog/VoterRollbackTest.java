@@ -77,6 +77,30 @@ class VoterRollbackTest {
         cluster.waitUntilAllNodesHave("x", 1);
     }
 
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void damagedVoterDoesNotVoteUntilRepairedAfterAPowerLossOfAllVoters(int seed) {
+        CatalogCluster cluster = new CatalogCluster(seed, 3, 1).start();
+        cluster.world.runFor(2 * SECOND);
+        String leader = cluster.getLeader();
+        List<String> followers = cluster.listFollowers();
+        cluster.world.getNetwork().isolate(followers.get(1));
+        cluster.writeValue(leader, "x", 1);
+        cluster.voterNames.forEach(voter -> cluster.world.getProcess(voter).powerOff());
+        SimulatedDisk disk = cluster.world.getProcess(followers.get(0)).getDisk();
+        disk.listFiles().stream()
+                .filter(path -> path.startsWith("catalog/raft/"))
+                .forEach(path -> disk.corruptFile(path, disk.getFileSize(path) - 1 - 5L * seed % 50));
+        cluster.world.getNetwork().heal();
+
+        followers.forEach(voter -> cluster.world.getProcess(voter).restart());
+        cluster.world.runFor(60 * SECOND);
+        assertThat(followers).noneMatch(voter -> cluster.voters.get(voter).isVoting());
+        cluster.world.getProcess(leader).restart();
+        cluster.waitUntilAllVote();
+        cluster.waitUntilAllNodesHave("x", 1);
+    }
+
     @Test
     void rebootedVoterOfFiveRejoinsThroughTheLeaderWhileAnotherIsLost() {
         CatalogCluster cluster = new CatalogCluster(2, 5, 1).start();

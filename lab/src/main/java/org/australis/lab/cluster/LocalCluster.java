@@ -170,7 +170,7 @@ public final class LocalCluster implements AutoCloseable {
         return config.nodes().size() >= MIN_LARGE_NODE_COUNT;
     }
 
-    /** Waits until every node has a copy of the catalog and the catalog accepts changes. */
+    /** Waits until every node that is not removed has a copy of the catalog and the catalog accepts changes. */
     private void waitUntilReady() {
         try (AustralisClient client =
                 AustralisClient.connect(directory, config.listRegions().getFirst())) {
@@ -191,13 +191,14 @@ public final class LocalCluster implements AutoCloseable {
     private static String describeObstacle(AustralisClient client) {
         try {
             ClusterStatus status = client.getStatus();
-            List<String> unreadyNodes = status.nodes().stream()
-                    .filter(node -> !node.ready())
-                    .map(ClusterStatus.NodeStatus::name)
-                    .toList();
             if (!status.catalogAvailable()) {
                 return "the catalog has no leader";
             }
+            List<String> removedNodes = NodeOperations.listRemovedNodes(client);
+            List<String> unreadyNodes = status.nodes().stream()
+                    .filter(node -> !node.ready() && !removedNodes.contains(node.name()))
+                    .map(ClusterStatus.NodeStatus::name)
+                    .toList();
             return unreadyNodes.isEmpty() ? "" : "these nodes are not ready: " + String.join(", ", unreadyNodes);
         } catch (AustralisException exception) {
             return "the status request failed: " + exception.getMessage();

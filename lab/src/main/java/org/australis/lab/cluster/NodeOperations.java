@@ -2,6 +2,7 @@ package org.australis.lab.cluster;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -45,7 +46,8 @@ public final class NodeOperations {
 
     /** Restarts each node when it is safe to stop and the previous one is ready. An empty list stands for all nodes. */
     public void restartNodes(LocalCluster cluster, List<String> names) throws IOException {
-        List<String> nodes = names.isEmpty() ? interleaveRegions(cluster.getConfig()) : names;
+        List<String> nodes = new ArrayList<>(names.isEmpty() ? interleaveRegions(cluster.getConfig()) : names);
+        nodes.removeAll(listRemovedNodes(client));
         for (int index = 0; index < nodes.size(); index++) {
             String name = nodes.get(index);
             waitUntilSafeToStop(List.of(name));
@@ -59,6 +61,14 @@ public final class NodeOperations {
                             .toList(),
                     "not ready");
         }
+    }
+
+    /** Returns the nodes that are never ready again. */
+    static List<String> listRemovedNodes(AustralisClient client) {
+        return client.listNodes().stream()
+                .filter(node -> node.state() == NodeMethods.NodeState.REMOVED)
+                .map(NodeMethods.NodeDescription::name)
+                .toList();
     }
 
     /** A region then has time to restore its replica sets and to compile code between two of its restarts. */

@@ -65,10 +65,13 @@ public final class CatalogVoter {
         return switch (recovery.getState()) {
             case WAITING_FOR_FLOOR ->
                 "the voter cannot verify that its disk is current, and waits for " + silentPeers + alternatives;
-            case CATCHING_UP ->
-                "the voter lacks log entries up to index "
-                        + recovery.getFloor().position().index()
-                        + (silentPeers.isEmpty() ? "" : ", and waits for " + silentPeers + alternatives);
+            case CATCHING_UP -> {
+                RaftLogPosition floor = recovery.getFloor().position();
+                boolean isHolderSilent = network.listHellos().stream()
+                        .allMatch(hello -> hello.voteFloor().position().isBefore(floor));
+                yield "the voter is catching up to log index " + floor.index()
+                        + (isHolderSilent ? ", and waits for " + silentPeers + alternatives : "");
+            }
             case RECOVERED -> {
                 if (replica == null) {
                     yield "the voter cannot write its log";
