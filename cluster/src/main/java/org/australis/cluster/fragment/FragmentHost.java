@@ -45,6 +45,7 @@ public final class FragmentHost {
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
     private final RedoExchange redoExchange;
     private long nextRestartNanos;
+    private int scrubCount;
     private boolean isPolling;
     private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
@@ -240,6 +241,15 @@ public final class FragmentHost {
         }
     }
 
+    /** One replica per period, so that the scrub's load on the disk does not grow with the number of queries. */
+    private void scrubNextReplica() {
+        replicas.values().stream()
+                .skip(Math.floorMod(scrubCount++, Math.max(1, replicas.size())))
+                .findFirst()
+                .filter(replica -> !replica.isClosed())
+                .ifPresent(StageReplica::scrubOutput);
+    }
+
     private void poll() {
         scans.poll();
         for (StageReplica replica : replicas.values()) {
@@ -249,6 +259,7 @@ public final class FragmentHost {
         }
         if (endpoint.monotonicNanos() >= nextRestartNanos) {
             failures.submitFailures();
+            scrubNextReplica();
             startReplicas();
         }
     }

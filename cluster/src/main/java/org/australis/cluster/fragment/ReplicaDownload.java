@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * so it is appended as it arrives, and stays valid if the attempt fails.
  */
 final class ReplicaDownload implements SessionHandler {
-    private static final long CONNECT_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+    static final long CONNECT_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
 
     /** How far the attempt has come. */
     enum State {
@@ -104,6 +104,10 @@ final class ReplicaDownload implements SessionHandler {
     private void acceptOutput(Checkpoint copy, FeedMessage message) {
         if (message instanceof FeedMessage.Data data) {
             outputs.get(outputIndex).accept(data.segment(), false);
+        } else if (message instanceof FeedMessage.Damaged damaged) {
+            // The next attempt continues after the span, which is then repaired like any other.
+            outputs.get(outputIndex).skipDamagedSpan(damaged.end());
+            abort();
         } else if (outputs.get(outputIndex).getStableFrontier() < copy.cursor()) {
             abort();
         } else if (++outputIndex == outputs.size()) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * cannot compute what a peer may have, because its input has been trimmed or its query dropped.
  */
 final class ReplicaRecovery {
-    private static final long RETRY_NANOS = 500 * Timestamps.MILLISECOND;
+    static final long RETRY_NANOS = 500 * Timestamps.MILLISECOND;
     private static final long DROPPED_RETRY_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;

@@ -20,49 +20,48 @@ final class ReplicaStore {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
     private static final FileFormat FORMAT = FileFormats.REPLICA_CHECKPOINT;
 
-    /** A store and the checkpoint found in it. */
-    record Recovered(ReplicaStore store, Checkpoint checkpoint) {}
+    /** A store and the checkpoint found in it, which is null if there is no intact one. */
+    record Recovered(ReplicaStore store, @Nullable Checkpoint checkpoint) {}
 
     private final List<Feed> outputs = new ArrayList<>();
     private final SnapshotFile checkpointFile;
     private boolean closed;
 
-    private ReplicaStore(Storage storage, FragmentId id, List<Long> outputStarts, Capacities capacities) {
+    private ReplicaStore(
+            Storage storage, FragmentId id, List<Long> outputStarts, long syncedEnd, Capacities capacities) {
         String directory = id.toDirectory();
         checkpointFile = openCheckpointFile(storage, directory);
         for (long start : outputStarts) {
-            outputs.add(new Feed(storage, directory + "/output-" + outputs.size(), start, capacities));
+            outputs.add(new Feed(storage, directory + "/output-" + outputs.size(), start, syncedEnd, capacities));
         }
     }
 
-    /** Deletes what the fragment's directory holds. */
-    static ReplicaStore createEmpty(Storage storage, FragmentId id, List<Long> outputStarts, Capacities capacities) {
-        storage.delete(id.toDirectory());
-        return new ReplicaStore(storage, id, outputStarts, capacities);
-    }
-
-    /** Opens the store. Returns null if it has no checkpoint or is damaged. */
-    static @Nullable Recovered recover(Storage storage, FragmentId id, Capacities capacities) {
+    /**
+     * Opens the store. Damage deletes nothing: outputs that do not reach the checkpoint have damaged spans, and those of
+     * a damaged checkpoint are kept, because a peer may lack one of their blocks.
+     *
+     * @param initialStarts the start of each output if there is no intact checkpoint
+     */
+    static Recovered recover(Storage storage, FragmentId id, List<Long> initialStarts, Capacities capacities) {
+        Checkpoint checkpoint = null;
         try {
             byte[] bytes = openCheckpointFile(storage, id.toDirectory()).read();
             if (bytes == null) {
-                return null;
+                storage.delete(id.toDirectory());
+            } else {
+                checkpoint = Checkpoint.decode(bytes);
             }
-            Checkpoint checkpoint = Checkpoint.decode(bytes);
-            ReplicaStore store = new ReplicaStore(storage, id, checkpoint.retainedFrom(), capacities);
-            if (store.outputs.stream().allMatch(output -> output.getStableFrontier() >= checkpoint.cursor())) {
-                return new Recovered(store, checkpoint);
-            }
-            store.close();
-            throw AustralisException.corrupt(
-                    "an output log ends before the checkpoint at " + Timestamps.format(checkpoint.cursor()));
         } catch (AustralisException exception) {
             if (!FragmentFailures.isCorruption(exception)) {
                 throw exception;
             }
-            LOG.warn("Discarding {}: {}", id.toDirectory(), exception.getMessage());
-            return null;
+            LOG.error("Ignoring the checkpoint of {}: {}", id.toDirectory(), exception.getMessage());
         }
+        return new Recovered(
+                checkpoint == null
+                        ? new ReplicaStore(storage, id, initialStarts, Timestamps.BEGINNING, capacities)
+                        : new ReplicaStore(storage, id, checkpoint.retainedFrom(), checkpoint.cursor(), capacities),
+                checkpoint);
     }
 
     List<Feed> getOutputs() {

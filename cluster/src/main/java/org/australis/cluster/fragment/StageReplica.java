@@ -49,6 +49,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
 
     private final OutputDigest digest;
     private final ReplicaRecovery recovery;
+    private final OutputRepairer repairer;
     private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
     private final CorrectionEstimator correction = new CorrectionEstimator();
     private Lane stableLane;
@@ -75,23 +76,20 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         this.id = id;
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
-        ReplicaStore.Recovered recovered = ReplicaStore.recover(endpoint.storage(), id, endpoint.capacities());
-        if (recovered == null) {
-            store = ReplicaStore.createEmpty(
-                    endpoint.storage(),
-                    id,
-                    Collections.nCopies(query.countOutputs(step), program.start()),
-                    endpoint.capacities());
-            stableLane = Lane.createEmpty(program, program.start());
-        } else {
-            store = recovered.store();
-            stableLane = restoreLane(recovered.checkpoint());
-        }
-        digest = new OutputDigest(recovered == null ? 0 : recovered.checkpoint().digest());
+        ReplicaStore.Recovered recovered = ReplicaStore.recover(
+                endpoint.storage(),
+                id,
+                Collections.nCopies(query.countOutputs(step), program.start()),
+                endpoint.capacities());
+        Checkpoint checkpoint = recovered.checkpoint();
+        store = recovered.store();
+        stableLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
+        digest = new OutputDigest(checkpoint == null ? 0 : checkpoint.digest());
         checkpointTime = stableLane.getCursor();
         nextCheckpointNanos =
                 endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
-        recovery = new ReplicaRecovery(endpoint, query, id, recovered != null);
+        recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
+        repairer = new OutputRepairer(endpoint, id, store.getOutputs(), recovery::listPeers);
         store.getOutputs()
                 .forEach(output -> broadcasters.add(new LiveBroadcaster(endpoint, output.getStableFrontier())));
         // A replica claims to get input only once a producer has confirmed it.
@@ -150,6 +148,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         if (closed) {
             return;
         }
+        repairer.poll();
         recovery.poll(
                 this,
                 stableLane.getCursor(),
@@ -229,6 +228,10 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         return closed ? 0 : stableLane.getPipeline().estimateStateBytes();
     }
 
+    void scrubOutput() {
+        repairer.scrubOutput();
+    }
+
     OutputDigest getDigest() {
         return digest;
     }
@@ -249,6 +252,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         closed = true;
         closeInputs();
         recovery.close();
+        repairer.close();
         broadcasters.forEach(LiveBroadcaster::close);
         store.close();
     }
@@ -264,7 +268,13 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     }
 
     BacklogSender.Cursor openCursor(int output, long from, long to) {
-        return new FeedCursor(store.getOutputs().get(output), from, to, this::isClosed, this::onFailure);
+        return new FeedCursor(
+                store.getOutputs().get(output),
+                from,
+                to,
+                this::isClosed,
+                time -> repairer.isLost(output, time),
+                this::onFailure);
     }
 
     @Override

@@ -1,6 +1,9 @@
 package org.australis.core.storage;
 
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
@@ -103,6 +106,22 @@ public final class RecordFile {
         }
     }
 
+    /** Opens an existing file to read its intact records, also if its header is damaged. Do not append to it or sync it. */
+    public static RecordFile openForSalvage(Storage storage, String path, FileFormat format) {
+        Storage.File file = storage.open(path);
+        try {
+            FileHeader header = FileHeader.tryRead(file);
+            if (header == null) {
+                return new RecordFile(path, file, new FileHeader(format.magic(), format.version(), false));
+            }
+            header.requireReadable(path, format);
+            return new RecordFile(path, file, header);
+        } catch (AustralisException | UncheckedIOException exception) {
+            file.close();
+            throw exception;
+        }
+    }
+
     /** Returns whether no sync of an existing file has completed, so that a power loss may have torn its header. */
     public static boolean isNeverSynced(Storage storage, String path) {
         Storage.File file = storage.open(path);
@@ -154,7 +173,7 @@ public final class RecordFile {
         long position = getFirstPosition();
         for (byte[] payload = tryRead(position); payload != null; payload = tryRead(position)) {
             if (position >= syncedSize) {
-                file.overwrite(position, encodeRecord(payload, payload.length));
+                rewrite(position, payload);
             }
             visitor.visit(position, payload);
             position += RECORD_OVERHEAD_BYTES + payload.length;
@@ -163,14 +182,42 @@ public final class RecordFile {
             throw AustralisException.corrupt(
                     path + " has a truncated or corrupt record at byte " + position + ", in data that had been synced");
         }
-        if (syncedSize == 0) {
-            file.overwrite(0, readRange(file, 0, (int) getFirstPosition()));
+        if (position == getFirstPosition()) {
+            rewriteHeader();
         }
         long removedBytes = file.size() - position;
         if (removedBytes > 0) {
             file.truncate(position);
         }
         return removedBytes;
+    }
+
+    /** Writes a record that has been read at {@code position} again, so that the next fsync stores it. */
+    public void rewrite(long position, byte[] payload) {
+        if (position == getFirstPosition()) {
+            rewriteHeader();
+        }
+        file.overwrite(position, encodeRecord(payload, payload.length));
+    }
+
+    /**
+     * Returns the position of the first valid record after {@code position}, or the size of the file. {@code filter}
+     * selects the payloads whose checksum is worth computing.
+     */
+    public long findNextRecord(long position, Predicate<WireReader> filter) {
+        byte[] bytes = readRange(file, position, Math.toIntExact(size() - position));
+        ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+        for (int offset = 1; offset < bytes.length - RECORD_OVERHEAD_BYTES; offset++) {
+            int length = buffer.getInt(offset);
+            int payloadOffset = offset + RECORD_OVERHEAD_BYTES;
+            if (length > 0
+                    && length <= bytes.length - payloadOffset
+                    && filter.test(new WireReader(bytes, payloadOffset, length))
+                    && tryRead(position + offset) != null) {
+                return position + offset;
+            }
+        }
+        return size();
     }
 
     /** Appends a record and returns its position. */
@@ -276,6 +323,10 @@ public final class RecordFile {
         byte[] bytes = new byte[length];
         file.read(position, bytes, 0, length);
         return bytes;
+    }
+
+    private void rewriteHeader() {
+        file.overwrite(0, readRange(file, 0, (int) getFirstPosition()));
     }
 
     private void closeIfIdle() {

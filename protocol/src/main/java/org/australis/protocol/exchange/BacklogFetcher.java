@@ -197,6 +197,7 @@ final class BacklogFetcher implements SessionHandler {
             }
             case FeedMessage.FetchDone _ -> finishFetch();
             case FeedMessage.Trimmed trimmed -> abandonFetch(trimmed.retainedFrom());
+            case FeedMessage.Damaged damaged -> abandonFetch(damaged.isLost() ? damaged.end() : Timestamps.BEGINNING);
             case FeedMessage unexpected ->
                 throw reader.createError("unexpected " + unexpected + " on a backlog session");
         }

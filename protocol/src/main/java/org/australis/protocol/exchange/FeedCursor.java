@@ -1,9 +1,12 @@
 package org.australis.protocol.exchange;
 
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.OriginTimeline;
@@ -17,13 +20,21 @@ public final class FeedCursor implements BacklogSender.Cursor {
     private final Feed feed;
     private final long end;
     private final BooleanSupplier isClosed;
+    private final LongPredicate isLost;
     private final Consumer<RuntimeException> failureListener;
     private long position;
 
-    /** Creates a cursor on a feed that stays readable until {@code isClosed}. A read error goes to {@code failureListener}. */
+    /** Creates a cursor on a feed that stays readable until {@code isClosed}. A read error goes to {@code failureListener}, unless the
+     * feed has quarantined the span; {@code isLost} tells whether no replica has the damaged span at a time. */
     public FeedCursor(
-            Feed feed, long from, long to, BooleanSupplier isClosed, Consumer<RuntimeException> failureListener) {
+            Feed feed,
+            long from,
+            long to,
+            BooleanSupplier isClosed,
+            LongPredicate isLost,
+            Consumer<RuntimeException> failureListener) {
         this.isClosed = isClosed;
+        this.isLost = isLost;
         this.failureListener = failureListener;
         this.feed = feed;
         position = from;
@@ -44,14 +55,23 @@ public final class FeedCursor implements BacklogSender.Cursor {
             session.send(new FeedMessage.Trimmed(feed.getRetainedFrom())::write);
             return false;
         }
-        long stepEnd = feed.findStepEnd(position, end, Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP));
+        long stepEnd = end;
         try {
+            stepEnd = feed.findStepEnd(position, end, Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP));
             for (Segment segment : feed.read(position, stepEnd)) {
                 session.send(new FeedMessage.Data(segment, OriginTimeline.NO_ORIGIN, true)::write);
             }
         } catch (AustralisException | UncheckedIOException exception) {
-            session.close();
-            failureListener.accept(exception);
+            List<Span> damage = feed.findDamagedSpans(position, stepEnd);
+            if (damage.isEmpty()) {
+                session.close();
+                failureListener.accept(exception);
+            } else if (damage.getFirst().from() == position) {
+                session.send(new FeedMessage.Damaged(damage.getFirst().to(), isLost.test(position))::write);
+            } else {
+                // Another block serves the start of the step. The next step ends with it.
+                return true;
+            }
             return false;
         }
         position = stepEnd;

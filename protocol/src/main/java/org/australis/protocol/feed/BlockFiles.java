@@ -1,55 +1,49 @@
 package org.australis.protocol.feed;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
-import org.australis.core.storage.FileFormat;
-import org.australis.core.storage.FileFormats;
-import org.australis.core.storage.RecordFile;
-import org.australis.core.wire.WireReader;
-import org.australis.core.wire.WireWriter;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
-/** The on-disk part of a {@link SegmentLog}: blocks of consecutive segments in numbered files, indexed by time. */
+/**
+ * The on-disk part of a {@link SegmentLog}: {@link BlockFile}s, indexed by time. See journal/damaged-blocks.md.
+ *
+ * <p>Stable output never changes, so files may overlap and any intact copy of a span serves. A span before the end that
+ * no file can serve is <em>damaged</em> until {@link #repair} adds a file for it. Damage is not stored: it is found again
+ * after a restart, by a gap between the files, a read or the scrub.
+ */
 final class BlockFiles {
-    private static final FileFormat FORMAT = FileFormats.OUTPUT_LOG;
-    private static final long MAX_FILE_BYTES = 8 << 20;
+    private record Key(long to, long number) {
+        static final Comparator<Key> ORDER = Comparator.comparingLong(Key::to).thenComparingLong(Key::number);
 
-    /**
-     * One file. Block i starts at byte {@code positions[i]} and ends at time {@code blockEnds[i]}.
-     *
-     * @param offset the bytes that this process had appended to earlier files
-     */
-    private record FileIndex(String path, long offset, LongArrayList positions, LongArrayList blockEnds) {
-        FileIndex(String path, long offset) {
-            this(path, offset, new LongArrayList(), new LongArrayList());
-        }
-
-        long getEnd() {
-            return blockEnds.getLong(blockEnds.size() - 1);
-        }
-
-        /** Returns the index of the first block that ends after {@code time}. */
-        int findBlock(long time) {
-            int index = Arrays.binarySearch(blockEnds.elements(), 0, blockEnds.size(), time);
-            return index >= 0 ? index + 1 : -index - 1;
+        Key(BlockFile file) {
+            this(file.getTo(), file.getNumber());
         }
     }
 
     private final Storage storage;
     private final String directory;
-    private final TreeMap<Long, FileIndex> filesByEnd = new TreeMap<>();
-    private final Set<String> unsyncedPaths = new LinkedHashSet<>();
-    private @Nullable RecordFile activeFile;
+    private final TreeMap<Key, BlockFile> filesByEnd = new TreeMap<>(Key.ORDER);
+    private final Set<BlockFile> unsealedFiles = new LinkedHashSet<>();
+    /** For each file that this process has appended, the bytes that it had appended before. */
+    private final Map<BlockFile, Long> offsetsByFile = new HashMap<>();
+
+    private final SpanSet recoveredSpans = new SpanSet();
+    private final SpanSet damagedSpans = new SpanSet();
+    private @Nullable BlockFile activeFile;
+    private long end = Timestamps.BEGINNING;
     private long nextFileNumber;
     private long appendedBytes;
     private List<Segment> cachedBlock = List.of();
@@ -59,114 +53,122 @@ final class BlockFiles {
         this.directory = directory;
     }
 
-    /** Indexes the blocks that are contiguous from {@code start}, deletes all other files, and returns the end time. */
-    long recover(long start) {
-        long end = start;
+    /**
+     * Opens the files, and returns the end of what is stored from {@code start} on. It reads only the unsealed ones.
+     *
+     * @param syncedEnd a time up to which the log is known to have been synced; what is missing before it is damaged
+     */
+    long recover(long start, long syncedEnd) {
         for (String name : storage.list(directory)) {
-            nextFileNumber = Long.parseLong(name.substring(0, name.indexOf('.'))) + 1;
-            FileIndex index = recoverFile(directory + "/" + name, end);
-            if (index.positions().isEmpty()) {
-                storage.delete(index.path());
+            BlockFile file = BlockFile.recover(storage, directory, name, syncedEnd);
+            if (file == null) {
+                continue;
+            }
+            nextFileNumber = Math.max(nextFileNumber, file.getNumber() + 1);
+            if (file.getFrom() >= file.getTo()) {
+                file.delete();
             } else {
-                end = index.getEnd();
-                filesByEnd.put(end, index);
-                unsyncedPaths.add(index.path());
+                addFile(file);
+                file.collectCoverage(recoveredSpans);
             }
         }
+        sync().isDone();
+        skipTo(Math.max(start, syncedEnd));
+        recoveredSpans.findGaps(start, end).forEach(gap -> damagedSpans.add(gap.from(), gap.to()));
         return end;
     }
 
-    private FileIndex recoverFile(String path, long start) {
-        FileIndex index = new FileIndex(path, 0);
-        RecordFile file;
-        try {
-            file = RecordFile.open(storage, path, FORMAT);
-        } catch (AustralisException exception) {
-            if (exception.code() == AustralisException.Code.CORRUPT) {
-                return index; // A torn header. The caller checks that the log still reaches its checkpoint.
-            }
-            throw exception;
-        }
-        try {
-            indexBlocks(file, index, start);
-        } catch (AustralisException exception) {
-            // The blocks before the damage are indexed. The caller checks that the log still reaches its checkpoint.
-            if (exception.code() != AustralisException.Code.CORRUPT) {
-                throw exception;
-            }
-        } finally {
-            file.close();
-        }
-        return index;
+    /** Continues at {@code time}, or after the recovered blocks that are contiguous from it. Returns that end. */
+    long skipTo(long time) {
+        closeActiveFile();
+        end = Math.max(time, recoveredSpans.findContiguousEnd(time));
+        return end;
     }
 
-    private static void indexBlocks(RecordFile file, FileIndex index, long start) {
-        file.recover((position, bytes) -> {
-            List<Segment> block = decodeBlock(bytes);
-            long end = index.positions().isEmpty() ? start : index.getEnd();
-            if (block.getFirst().from() <= end && block.getLast().to() > end) {
-                index.positions().add(position);
-                index.blockEnds().add(block.getLast().to());
-            }
-        });
+    /** Continues at {@code time}. The span from the previous end is damaged. */
+    void appendGap(long time) {
+        closeActiveFile();
+        damagedSpans.add(end, time);
+        end = time;
     }
 
     void append(List<Segment> block) {
-        WireWriter writer =
-                new WireWriter(block.stream().mapToInt(Segment::estimateBytes).sum());
-        writer.writeList(block, (target, segment) -> segment.write(target));
-        boolean startsFile = activeFile == null || activeFile.size() >= MAX_FILE_BYTES;
-        FileIndex index = startsFile
-                ? new FileIndex(
-                        directory + "/" + String.format(Locale.ROOT, "%012d.log", nextFileNumber++), appendedBytes)
-                : filesByEnd.lastEntry().getValue();
-        if (startsFile) {
-            close();
+        if (activeFile == null || !activeFile.isAppendable()) {
+            closeActiveFile();
+            activeFile = BlockFile.create(storage, directory, nextFileNumber++, BlockFile.LOG_SUFFIX);
         }
-        RecordFile file = activeFile != null ? activeFile : RecordFile.open(storage, index.path(), FORMAT);
+        BlockFile file = activeFile;
+        Key previousKey = new Key(file);
+        long fileBytes = file.append(block);
+        appendedBytes = offsetsByFile.computeIfAbsent(file, _ -> appendedBytes) + fileBytes;
+        filesByEnd.remove(previousKey);
+        addFile(file);
+        end = file.getTo();
+    }
+
+    /** Stores consecutive blocks in a new file, and starts its sync. Their spans are no longer damaged. */
+    void repair(List<List<Segment>> blocks) {
+        BlockFile file = BlockFile.create(storage, directory, nextFileNumber++, BlockFile.REPAIR_SUFFIX);
+        boolean isWritten = false;
         try {
-            index.positions().add(file.append(writer.array(), writer.size()));
-        } catch (UncheckedIOException exception) {
-            file.close();
-            activeFile = null;
-            throw exception;
+            blocks.forEach(file::append);
+            isWritten = true;
+        } finally {
+            if (isWritten) {
+                file.close();
+            } else {
+                file.delete();
+            }
         }
-        activeFile = file;
-        appendedBytes = index.offset() + file.size();
-        if (!startsFile) {
-            filesByEnd.pollLastEntry();
-        }
-        index.blockEnds().add(block.getLast().to());
-        filesByEnd.put(index.getEnd(), index);
-        unsyncedPaths.add(index.path());
+        addFile(file);
+        damagedSpans.remove(file.getFrom(), file.getTo());
+        syncFile(file).isDone();
+    }
+
+    /** Returns the damaged spans that have been found in {@code [from, to)}. */
+    List<Span> findDamagedSpans(long from, long to) {
+        return damagedSpans.intersect(from, to);
     }
 
     /** Returns the size of the blocks from the one that contains {@code time} on, if this process has appended them. */
     long countBytesFrom(long time) {
-        FileIndex index = filesByEnd.higherEntry(time).getValue();
-        return appendedBytes - index.offset() - index.positions().getLong(index.findBlock(time));
+        Map.Entry<Key, BlockFile> first = filesByEnd.higherEntry(new Key(time, Long.MAX_VALUE));
+        Long offset = first == null ? null : offsetsByFile.get(first.getValue());
+        return first == null || offset == null
+                ? appendedBytes
+                : appendedBytes - offset - first.getValue().findPosition(time);
     }
 
-    /** Returns the end of the block that contains {@code time}. */
+    /** Returns the end of the block or of the damaged span that contains {@code time}. */
     long findBlockEnd(long time) {
-        FileIndex index = filesByEnd.higherEntry(time).getValue();
-        return index.blockEnds().getLong(index.findBlock(time));
+        for (BlockFile file : findFilesEndingAfter(time)) {
+            long blockEnd = file.getFrom() <= time ? file.findBlockEnd(time) : time;
+            if (blockEnd > time) {
+                return Math.min(blockEnd, end);
+            }
+        }
+        return recordDamage(time);
     }
 
-    /** Returns the block that contains {@code time}. */
+    /** Returns the block that contains {@code time}. It may end after the log does. Throws CORRUPT if it is damaged. */
     List<Segment> readBlock(long time) {
         if (cachedBlock.isEmpty()
                 || time < cachedBlock.getFirst().from()
                 || time >= cachedBlock.getLast().to()) {
-            FileIndex index = filesByEnd.higherEntry(time).getValue();
-            RecordFile file = RecordFile.open(storage, index.path(), FORMAT);
-            try {
-                cachedBlock = decodeBlock(file.read(index.positions().getLong(index.findBlock(time))));
-            } finally {
-                file.close();
+            List<Segment> block = tryReadBlock(time);
+            if (block == null) {
+                throw AustralisException.corrupt(
+                        directory + " has a missing or corrupt record for " + new Span(time, recordDamage(time)));
             }
+            cachedBlock = block;
         }
         return cachedBlock;
+    }
+
+    /** Reads the block that contains {@code time} past the cache, and returns its end or that of the damage. */
+    long verifyBlock(long time) {
+        List<Segment> block = tryReadBlock(time);
+        return block == null ? recordDamage(time) : block.getLast().to();
     }
 
     /** Deletes the files that end at or before {@code time}. */
@@ -174,38 +176,76 @@ final class BlockFiles {
         if (!cachedBlock.isEmpty() && cachedBlock.getLast().to() <= time) {
             cachedBlock = List.of();
         }
-        while (!filesByEnd.isEmpty() && filesByEnd.firstKey() <= time) {
-            String path = filesByEnd.pollFirstEntry().getValue().path();
-            if (filesByEnd.isEmpty()) {
-                close();
-            }
-            unsyncedPaths.remove(path);
-            storage.delete(path);
+        if (!damagedSpans.isEmpty()) {
+            damagedSpans.remove(Timestamps.BEGINNING, time);
+        }
+        while (!filesByEnd.isEmpty() && filesByEnd.firstKey().to() <= time) {
+            BlockFile file = filesByEnd.pollFirstEntry().getValue();
+            unsealedFiles.remove(file);
+            offsetsByFile.remove(file);
+            file.delete();
         }
     }
 
-    /** Returns a future that completes when all blocks are durable. Calls must not overlap. */
+    /** Returns a future that completes when all blocks are durable. */
     CompletableFuture<Void> sync() {
         List<CompletableFuture<Boolean>> syncs = new ArrayList<>();
-        for (String path : unsyncedPaths) {
-            CompletableFuture<Boolean> synced = new CompletableFuture<>();
-            Storage.File file = storage.open(path);
-            file.sync(() -> synced.complete(true));
-            file.close();
-            syncs.add(synced);
-        }
-        unsyncedPaths.clear();
+        unsealedFiles.forEach(file -> syncs.add(syncFile(file)));
         return CompletableFuture.allOf(syncs.toArray(CompletableFuture[]::new));
     }
 
+    /** The syncs in progress complete, but seal no file. */
     void close() {
+        closeActiveFile();
+        unsealedFiles.clear();
+    }
+
+    private CompletableFuture<Boolean> syncFile(BlockFile file) {
+        CompletableFuture<Boolean> synced = new CompletableFuture<>();
+        file.sync(isComplete -> {
+            if (isComplete && unsealedFiles.remove(file)) {
+                file.seal();
+            }
+            synced.complete(true);
+        });
+        return synced;
+    }
+
+    private void addFile(BlockFile file) {
+        filesByEnd.put(new Key(file), file);
+        if (!file.isSealed()) {
+            unsealedFiles.add(file);
+        }
+    }
+
+    private void closeActiveFile() {
         if (activeFile != null) {
             activeFile.close();
             activeFile = null;
         }
     }
 
-    private static List<Segment> decodeBlock(byte[] bytes) {
-        return new WireReader(bytes).readList(Segment::read);
+    private Collection<BlockFile> findFilesEndingAfter(long time) {
+        return filesByEnd.tailMap(new Key(time, Long.MAX_VALUE), false).values();
+    }
+
+    private @Nullable List<Segment> tryReadBlock(long time) {
+        for (BlockFile file : findFilesEndingAfter(time)) {
+            List<Segment> block = file.getFrom() <= time ? file.tryReadBlock(time) : null;
+            if (block != null) {
+                return block;
+            }
+        }
+        return null;
+    }
+
+    /** Records the span from {@code time}, which no block contains, to the next block. Returns its end. */
+    private long recordDamage(long time) {
+        long damageEnd = end;
+        for (BlockFile file : findFilesEndingAfter(time)) {
+            damageEnd = Math.min(damageEnd, file.findNextBlockStart(time));
+        }
+        damagedSpans.add(time, damageEnd);
+        return damageEnd;
     }
 }

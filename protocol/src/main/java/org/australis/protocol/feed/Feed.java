@@ -29,8 +29,13 @@ public final class Feed {
 
     /** Opens the feed in a directory. Stored stable segments that are contiguous from {@code start} are kept. */
     public Feed(Storage storage, String directory, long start, Capacities capacities) {
+        this(storage, directory, start, start, capacities);
+    }
+
+    /** Opens a feed whose stable prefix has been synced up to {@code syncedEnd}. What it lacks of that is damaged. */
+    public Feed(Storage storage, String directory, long start, long syncedEnd, Capacities capacities) {
         stepRowCount = capacities.stepRowCount();
-        log = new SegmentLog(storage, directory + "/stable", start, capacities.blockBytes());
+        log = new SegmentLog(storage, directory + "/stable", start, syncedEnd, capacities.blockBytes());
         overlay = new Overlay(storage, directory + "/tentative", capacities.blockBytes());
         liveFrontier = log.getEnd();
     }
@@ -206,10 +211,31 @@ public final class Feed {
     public void skipTo(long time) {
         if (time > log.getEnd()) {
             log.skipTo(time);
-            overlay.removeBefore(time);
-            liveFrontier = Math.max(liveFrontier, time);
-            extendStablePrefix();
+            continueAtLogEnd();
         }
+    }
+
+    /** Like {@link #skipTo}, but keeps the stable prefix, and leaves a damaged span before {@code time}. */
+    public void skipDamagedSpan(long time) {
+        if (time > log.getEnd()) {
+            log.appendGap(time);
+            continueAtLogEnd();
+        }
+    }
+
+    /** Returns the parts of {@code [from, to)} that are known to be unreadable, although they are in the stable prefix. */
+    public List<Span> findDamagedSpans(long from, long to) {
+        return log.findDamagedSpans(from, to);
+    }
+
+    /** Stores consecutive stable segments for a damaged span. */
+    public void repair(List<Segment> segments) {
+        log.repair(segments);
+    }
+
+    /** Verifies the next few blocks of the stable prefix, so that damage is found before a reader needs them. */
+    public void scrubNextBlocks() {
+        log.scrubNextBlocks();
     }
 
     /**
@@ -272,6 +298,12 @@ public final class Feed {
             appendStable(segment);
             extendStablePrefix();
         }
+    }
+
+    private void continueAtLogEnd() {
+        overlay.removeBefore(log.getEnd());
+        liveFrontier = Math.max(liveFrontier, log.getEnd());
+        extendStablePrefix();
     }
 
     private void extendStablePrefix() {

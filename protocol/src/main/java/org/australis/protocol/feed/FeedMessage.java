@@ -31,6 +31,13 @@ public sealed interface FeedMessage {
     /** The fetch begins before the oldest time that the producer can serve. */
     record Trimmed(long retainedFrom) implements FeedMessage {}
 
+    /**
+     * The fetch has reached a span up to {@code end} that this replica's disk has lost.
+     *
+     * @param isLost whether no other replica has it either
+     */
+    record Damaged(long end, boolean isLost) implements FeedMessage {}
+
     /** The producer has stopped or, with an empty reason, continues. Its stable output can still be fetched. */
     record Failed(String reason) implements FeedMessage {}
 
@@ -61,6 +68,11 @@ public sealed interface FeedMessage {
                 writer.writeByte(5);
                 writer.writeLong(message.boundary());
             }
+            case Damaged message -> {
+                writer.writeByte(6);
+                writer.writeLong(message.end());
+                writer.writeBoolean(message.isLost());
+            }
             case Failed message -> {
                 writer.writeByte(4);
                 writer.writeString(message.reason());
@@ -79,6 +91,7 @@ public sealed interface FeedMessage {
             case 3 -> new Trimmed(reader.readLong());
             case 4 -> new Failed(reader.readString());
             case 5 -> new Replaced(reader.readLong());
+            case 6 -> new Damaged(reader.readLong(), reader.readBoolean());
             default -> throw reader.createError("unknown feed message type " + type);
         };
     }

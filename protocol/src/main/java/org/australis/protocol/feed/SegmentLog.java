@@ -1,26 +1,33 @@
 package org.australis.protocol.feed;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Storage;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 
-/** A contiguous sequence of stable segments. The newest are in memory, and the rest are in files. */
+/** A contiguous sequence of stable segments. The newest are in memory, and the rest are in files. A damaged span
+ * cannot be read until it is repaired, and does not affect the others. */
 final class SegmentLog {
+    private static final long SCRUB_STEP_BLOCK_COUNT = 4;
+
     private final int blockBytes;
     private final BlockFiles files;
     private final ArrayDeque<Segment> tail = new ArrayDeque<>();
     private long tailBytes;
     private long start;
     private long end;
+    private long scrubTime = Timestamps.BEGINNING;
 
-    /** Opens the log in a directory, and keeps what is contiguous from {@code start}. */
-    SegmentLog(Storage storage, String directory, long start, int blockBytes) {
+    /** Opens the log in a directory, and keeps what is contiguous from {@code start}, or has been synced up to {@code syncedEnd}. */
+    SegmentLog(Storage storage, String directory, long start, long syncedEnd, int blockBytes) {
         this.blockBytes = blockBytes;
         files = new BlockFiles(storage, directory);
         this.start = start;
-        end = files.recover(start);
+        end = files.recover(start, syncedEnd);
     }
 
     long getStart() {
@@ -50,21 +57,26 @@ final class SegmentLog {
 
     /** Returns a time after {@code from} up to which {@link #read} loads one block at most. */
     long findBlockEnd(long from) {
-        return from < getTailStart() ? files.findBlockEnd(from) : end;
+        return from < getTailStart() ? Math.min(files.findBlockEnd(from), getTailStart()) : end;
     }
 
-    /** Adds the parts of the segments in {@code [from, to)} to {@code result}, in time order. */
+    /** Adds the parts of the segments in {@code [from, to)} to {@code result}, in time order. Throws CORRUPT at a damaged span. */
     void read(long from, long to, List<Segment> result) {
         if (from < start) {
             throw new IllegalArgumentException(
                     "cannot read from " + Timestamps.format(from) + ": the log starts at " + Timestamps.format(start));
         }
-        for (long cursor = from; cursor < Math.min(to, end); cursor = findBlockEnd(cursor)) {
-            for (Segment segment : cursor < getTailStart() ? files.readBlock(cursor) : tail) {
-                if (segment.to() > cursor && segment.from() < to) {
-                    result.add(segment.slice(cursor, to));
+        long cursor = from;
+        while (cursor < Math.min(to, end)) {
+            boolean isStored = cursor < getTailStart();
+            SequencedCollection<Segment> block = isStored ? files.readBlock(cursor) : tail;
+            long limit = Math.min(to, isStored ? Math.min(block.getLast().to(), getTailStart()) : end);
+            for (Segment segment : block) {
+                if (segment.to() > cursor && segment.from() < limit) {
+                    result.add(segment.slice(cursor, limit));
                 }
             }
+            cursor = limit;
         }
     }
 
@@ -76,9 +88,43 @@ final class SegmentLog {
     /** Restarts the log at a time after its end. The earlier files stay until {@link #trim}, for an older checkpoint. */
     void skipTo(long time) {
         flush();
-        files.close();
         start = time;
+        end = files.skipTo(time);
+    }
+
+    /** Extends the log to {@code time} with a damaged span. */
+    void appendGap(long time) {
+        flush();
+        files.appendGap(time);
         end = time;
+    }
+
+    /** Returns the damaged spans that have been found in {@code [from, to)}. */
+    List<Span> findDamagedSpans(long from, long to) {
+        return files.findDamagedSpans(Math.max(from, start), to);
+    }
+
+    /** Stores consecutive stable segments for a damaged span. */
+    void repair(List<Segment> segments) {
+        List<List<Segment>> blocks = new ArrayList<>();
+        long byteCount = blockBytes;
+        for (Segment segment : segments) {
+            if (byteCount >= blockBytes) {
+                blocks.add(new ArrayList<>());
+                byteCount = 0;
+            }
+            blocks.getLast().add(segment);
+            byteCount += segment.estimateBytes();
+        }
+        files.repair(blocks);
+    }
+
+    /** Verifies the next few blocks. After the last one, it begins again. */
+    void scrubNextBlocks() {
+        scrubTime = scrubTime < getTailStart() ? Math.max(scrubTime, start) : start;
+        for (int count = 0; count < SCRUB_STEP_BLOCK_COUNT && scrubTime < getTailStart(); count++) {
+            scrubTime = files.verifyBlock(scrubTime);
+        }
     }
 
     void trim(long time) {
