@@ -45,7 +45,8 @@ public final class Subscription implements AutoCloseable {
     }
 
     /** The operation stays pending until {@link #close}, so the listener also learns that the loop has stopped. */
-    void start(Endpoint endpoint, String query, long from, QueryListener listener) {
+    void start(Endpoint endpoint, String query, long from, QueryListener applicationListener) {
+        QueryListener listener = new GuardedListener(applicationListener, this::close);
         CompletableFuture<Void> operation = process.submit(() -> {
             if (closed) {
                 return CompletableFuture.completedFuture(null);

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One thread that drives Netty and runs all protocol code. Netty's handlers only queue events. Each turn polls the
  * sockets, then runs the network events, the due timers, the tasks and a slice of computations. A turn with
- * none of these runs a slice of background tasks. Every phase is bounded, so none starves another.
+ * none of these runs a slice of background tasks. Every phase is bounded, so none starves another. A task that throws
+ * may have left any state half changed, so it is the last one.
  *
  * <p>The methods of {@link Scheduler} are for the loop's thread only. See journal/event-loop.md.
  */
@@ -59,6 +60,7 @@ final class NettyEventLoop implements Scheduler {
     private final BackgroundWorkers backgroundWorkers;
     private final BackgroundPacer backgroundPacer;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final CompletableFuture<Void> failureNotice = new CompletableFuture<>();
     private final ArrayDeque<Runnable> networkEvents = new ArrayDeque<>();
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
     private final OrderedTasks computations = new OrderedTasks();
@@ -77,6 +79,7 @@ final class NettyEventLoop implements Scheduler {
         this.clock = clock;
         thread = new FastThreadLocalThread(this::runUntilStopped, name);
         thread.setDaemon(true);
+        thread.setUncaughtExceptionHandler((_, error) -> fail(error));
         ioLoop = new ManualIoEventLoop(thread, NettyTransports.createIoHandlerFactory());
         stallDetector = new StallDetector(clock, thread, LOGGER::warn);
         offloadPool = ThreadPools.createPool(name + "-offload", OFFLOAD_THREAD_COUNT);
@@ -106,6 +109,11 @@ final class NettyEventLoop implements Scheduler {
         return termination;
     }
 
+    /** Fails as soon as {@link #fail} is called, and never completes normally. */
+    CompletableFuture<Void> getFailureNotice() {
+        return failureNotice;
+    }
+
     /** Queues a task from any thread. A loop that has stopped drops it. */
     void post(Runnable task) {
         if (isLoopThread()) {
@@ -129,6 +137,7 @@ final class NettyEventLoop implements Scheduler {
     void fail(Throwable error) {
         if (failure == null) {
             failure = error;
+            failureNotice.completeExceptionally(error);
         }
         stop();
     }
@@ -203,6 +212,7 @@ final class NettyEventLoop implements Scheduler {
             } catch (OutOfMemoryError error) {
                 fail(error);
             } catch (RuntimeException | Error error) {
+                // The work has touched no state of the loop, so only its caller is affected.
                 post(() -> result.completeExceptionally(error));
             } finally {
                 offloadedCount.decrementAndGet();
@@ -225,7 +235,7 @@ final class NettyEventLoop implements Scheduler {
                 runTurn();
             }
         } catch (RuntimeException | Error error) {
-            failure = error;
+            fail(error);
         }
         try {
             releaseResources();
@@ -349,10 +359,8 @@ final class NettyEventLoop implements Scheduler {
         }
         try {
             task.run();
-        } catch (OutOfMemoryError error) {
-            fail(error);
         } catch (RuntimeException | Error error) {
-            LOGGER.error("a task of the event loop failed", error);
+            fail(error);
         }
     }
 

@@ -2,6 +2,7 @@ package org.australis.runtime;
 
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,14 +20,15 @@ import org.jspecify.annotations.Nullable;
  * The real {@link Environment} of one node or client, on one thread. This class is thread-safe; the environment is for
  * code that runs through {@link #execute} or {@link #submit}.
  *
- * <p>An exception that escapes a task is logged. An {@code OutOfMemoryError} or a failed fsync stops the loop and
- * fails {@link #getTermination}; a node's process then exits.
+ * <p>An exception or error that escapes a task, an {@code OutOfMemoryError} or a failed fsync stops the loop and fails
+ * {@link #getTermination} and all calls. A node's process then exits; a client's does not.
  */
 public final class ProcessEnvironment implements AutoCloseable {
     private final NettyEventLoop loop;
     private final Environment environment;
     private final CompletableFuture<Void> termination;
     private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
+    private final Set<LockedStorage> openStorages = ConcurrentHashMap.newKeySet();
 
     private ProcessEnvironment(
             ClusterConfig config,
@@ -47,6 +49,7 @@ public final class ProcessEnvironment implements AutoCloseable {
                 Capacities.DEFAULT);
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);
+            List.copyOf(openStorages).forEach(LockedStorage::close);
             storage.close();
             releaseDirectory.run();
         });
@@ -94,9 +97,11 @@ public final class ProcessEnvironment implements AutoCloseable {
         return environment;
     }
 
-    /** Creates {@code directory} if needed and locks it. Throws CONFLICT if it is locked. */
+    /** Creates {@code directory} if needed and locks it, at most until the loop stops. Throws CONFLICT if it is locked. */
     public LockedStorage openStorage(Path directory) {
-        return new LockedStorage(directory, loop);
+        LockedStorage storage = new LockedStorage(directory, loop, openStorages::remove);
+        openStorages.add(storage);
+        return storage;
     }
 
     public LoopStatistics getLoopStatistics() {
@@ -154,6 +159,11 @@ public final class ProcessEnvironment implements AutoCloseable {
     /** Completes when the loop has stopped and released its sockets and files; exceptionally after a fatal error. */
     public CompletableFuture<Void> getTermination() {
         return termination.copy();
+    }
+
+    /** Fails at a fatal error without waiting for the syncs in progress, which may hang. It never completes normally. */
+    public CompletableFuture<Void> getFailureNotice() {
+        return loop.getFailureNotice().copy();
     }
 
     /** Runs the tasks submitted so far and stops the loop. Waits for that, except on the loop's own thread. */

@@ -192,11 +192,7 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         if (frame.length >= BULK_FRAME_BYTES) {
             loop.suspendCoalescing();
         }
-        queueEvent(frame.length, () -> {
-            if (handler != null) {
-                handler.onFrame(frame);
-            }
-        });
+        queueEvent(frame.length, () -> deliverFrame(frame));
     }
 
     @Override
@@ -207,6 +203,23 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
         reportFailure(error);
+    }
+
+    /** Anyone can send a frame, so one that its handler cannot process ends the connection and not the process. */
+    private void deliverFrame(byte[] frame) {
+        Transport.Handler receiver = handler;
+        if (receiver == null) {
+            return;
+        }
+        try {
+            receiver.onFrame(frame);
+        } catch (RuntimeException | StackOverflowError error) {
+            LOGGER.warn("Closing a connection after its handler failed", error);
+            if (handler != null) {
+                close();
+                receiver.onClose("a frame could not be processed: " + error);
+            }
+        }
     }
 
     private void queueEvent(int byteCount, Runnable event) {

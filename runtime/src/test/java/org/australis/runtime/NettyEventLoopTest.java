@@ -109,13 +109,26 @@ class NettyEventLoopTest {
     }
 
     @Test
-    void continuesAfterAnException() throws Exception {
+    void stopsAtOnceAfterAnException() {
         loop.post(() -> {
+            loop.execute(() -> log.add("after the exception"));
             throw new IllegalStateException("expected by the test");
         });
-        loop.post(done::countDown);
-        done.await();
-        assertThat(loop.getTermination()).isNotDone();
+        assertThatThrownBy(() -> loop.getTermination().get(10, TimeUnit.SECONDS))
+                .hasCauseInstanceOf(IllegalStateException.class);
+        assertThat(log).isEmpty();
+    }
+
+    @Test
+    void stopsAfterAnErrorInTheCallbackOfAFuture() {
+        loop.post(() -> Futures.addCallbacks(
+                loop.offload(() -> true),
+                _ -> {
+                    throw new StackOverflowError("expected by the test");
+                },
+                _ -> {}));
+        assertThatThrownBy(() -> loop.getTermination().get(10, TimeUnit.SECONDS))
+                .hasCauseInstanceOf(StackOverflowError.class);
     }
 
     @Test

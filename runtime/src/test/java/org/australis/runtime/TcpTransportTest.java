@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class TcpTransportTest {
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final byte[] POISON_FRAME = {-1, -2, -3, -4, -5};
     private static final String CONNECTED = "connected";
 
     @TempDir
@@ -62,6 +64,20 @@ class TcpTransportTest {
         for (byte[] frame : frames) {
             assertThat((byte[]) clientEvents.take()).isEqualTo(frame);
         }
+    }
+
+    @Test
+    void frameThatMakesItsHandlerThrowClosesOnlyItsConnection() throws Exception {
+        startEchoNode(Map.of());
+        ProcessEnvironment client = startNode("far", Map.of());
+        Transport.Connection connection = connect(client);
+        assertThat(clientEvents.take()).isEqualTo(CONNECTED);
+        client.execute(() -> connection.send(POISON_FRAME));
+
+        assertThat(serverEvents.take()).asString().contains("a frame could not be processed");
+        assertThat(clientEvents.take()).asString().startsWith("closed");
+        connect(client);
+        assertThat(clientEvents.take()).isEqualTo(CONNECTED);
     }
 
     @Test
@@ -234,6 +250,9 @@ class TcpTransportTest {
 
         @Override
         public void onFrame(byte[] frame) {
+            if (Arrays.equals(frame, POISON_FRAME)) {
+                throw new IllegalStateException("expected by the test");
+            }
             events.add(frame);
             if (echoTarget != null) {
                 echoTarget.send(frame.clone());

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The process of one node: {@code NodeMain --cluster DIRECTORY --name NODE}. It logs to standard error, and exits with 0
- * on SIGTERM or SIGINT, with 1 on a fatal error and with 2 on a usage error.
+ * on SIGTERM or SIGINT, with 1 on a fatal error or an uncaught exception on any thread, and with 2 on a usage error.
  */
 public final class NodeMain {
     /** Everything acknowledged is already durable, so a shutdown that hangs is simply cut short. */
@@ -40,6 +40,7 @@ public final class NodeMain {
         int exitCode = 1;
         try {
             CompletableFuture<Void> stopRequest = new CompletableFuture<>();
+            Thread.setDefaultUncaughtExceptionHandler((_, error) -> stopRequest.completeExceptionally(error));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> requestStop(stopRequest), "shutdown"));
             NodeServer server = NodeServer.start(directory, nodeName);
             logger.info("node {} is serving {}", nodeName, server.getUrl());
@@ -47,7 +48,7 @@ public final class NodeMain {
             server.close();
             logger.info("node {} has stopped", nodeName);
             exitCode = 0;
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | Error exception) {
             Throwable cause = exception instanceof CompletionException ? exception.getCause() : exception;
             if (cause instanceof AustralisException error && error.code() != AustralisException.Code.INTERNAL) {
                 logger.error("node {} cannot run: {}", nodeName, error.getMessage());

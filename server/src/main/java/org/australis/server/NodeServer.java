@@ -82,9 +82,9 @@ public final class NodeServer implements AutoCloseable {
         return url;
     }
 
-    /** Completes when the node has stopped; exceptionally if a fatal error stopped it. */
+    /** Completes when the node has stopped, or fails as soon as a fatal error stops it. */
     public CompletableFuture<Void> getTermination() {
-        return process.getTermination();
+        return process.getTermination().acceptEither(process.getFailureNotice(), _ -> {});
     }
 
     @Override

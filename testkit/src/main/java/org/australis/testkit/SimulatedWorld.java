@@ -41,6 +41,9 @@ public final class SimulatedWorld {
     private final EventQueue events = new EventQueue();
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
     private final SimulatedNetwork network;
+    /** What would stop a real process fails the run. */
+    private final Thread.UncaughtExceptionHandler fatalErrorHandler = (_, error) -> fail(error);
+
     private @Nullable Throwable reportedFailure;
     private Capacities capacities = Capacities.DEFAULT;
     private long eventCount;
@@ -163,6 +166,9 @@ public final class SimulatedWorld {
             String processName = owner == null ? "test" : owner.getProcessName();
             Thread.currentThread().setName(String.format(Locale.ROOT, "%.4f %s", getTime() / 1e9, processName));
         }
+        Thread thread = Thread.currentThread();
+        Thread.UncaughtExceptionHandler previousHandler = thread.getUncaughtExceptionHandler();
+        thread.setUncaughtExceptionHandler(fatalErrorHandler);
         try {
             if (owner == null) {
                 event.run();
@@ -171,6 +177,8 @@ public final class SimulatedWorld {
             }
         } catch (RuntimeException | AssertionError exception) {
             fail(exception);
+        } finally {
+            thread.setUncaughtExceptionHandler(previousHandler);
         }
         if (eventCountAtInstant > MAX_EVENTS_PER_INSTANT) {
             fail(new IllegalStateException("livelock: " + eventCountAtInstant + " events ran in one instant"));

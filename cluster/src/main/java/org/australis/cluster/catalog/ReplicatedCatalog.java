@@ -1,5 +1,6 @@
 package org.australis.cluster.catalog;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -198,7 +199,8 @@ public final class ReplicatedCatalog implements Catalog {
         for (Consumer<CatalogSnapshot> listener : List.copyOf(listeners)) {
             try {
                 listener.accept(snapshot);
-            } catch (RuntimeException exception) {
+            } catch (UncheckedIOException | AustralisException exception) {
+                // A full disk or a refused entry must not keep the change from the other listeners.
                 LOG.error("a listener failed at catalog version {}", snapshot.getVersion(), exception);
             }
         }

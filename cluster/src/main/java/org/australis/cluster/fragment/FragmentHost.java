@@ -1,5 +1,6 @@
 package org.australis.cluster.fragment;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import org.australis.cluster.ingest.LocalPartitions;
 import org.australis.cluster.metadata.FailureEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.placement.MeasuredLoad;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
@@ -254,7 +256,11 @@ public final class FragmentHost {
         scans.poll();
         for (StageReplica replica : replicas.values()) {
             if (!replica.isClosed()) {
-                replica.poll();
+                try {
+                    replica.poll();
+                } catch (UncheckedIOException | AustralisException exception) {
+                    replica.onFailure(exception);
+                }
             }
         }
         if (endpoint.monotonicNanos() >= nextRestartNanos) {

@@ -5,8 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
+import org.australis.core.io.FatalErrors;
 import org.australis.core.io.Scheduler;
-import org.slf4j.LoggerFactory;
 
 /** Helpers for futures that complete on the event loop. */
 public final class Futures {
@@ -20,7 +20,7 @@ public final class Futures {
                 : new AustralisException(AustralisException.Code.INTERNAL, cause.toString(), cause);
     }
 
-    /** Ends a chain. An exception from a callback is logged, which {@code whenComplete} would not do. */
+    /** Ends a chain. What a callback throws is fatal, as in any task; {@code whenComplete} would swallow it. */
     public static <T> void addCallbacks(
             CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<AustralisException> onFailure) {
         future.whenComplete((value, error) -> {
@@ -30,8 +30,8 @@ public final class Futures {
                         } else {
                             onFailure.accept(unwrapError(error));
                         }
-                    } catch (RuntimeException exception) {
-                        LoggerFactory.getLogger(Futures.class).error("the callback of a future failed", exception);
+                    } catch (RuntimeException | Error fatalError) {
+                        FatalErrors.reportError(fatalError);
                     }
                 })
                 .isDone();

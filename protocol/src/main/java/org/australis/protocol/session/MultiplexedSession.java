@@ -142,7 +142,7 @@ final class MultiplexedSession implements Session {
         if (!closed && handler != null) {
             try {
                 handler.onMessage(this, message);
-            } catch (RuntimeException exception) {
+            } catch (RuntimeException | StackOverflowError exception) {
                 reset(exception);
             }
         }
@@ -175,7 +175,7 @@ final class MultiplexedSession implements Session {
         }
     }
 
-    private void reset(RuntimeException cause) {
+    private void reset(Throwable cause) {
         LOGGER.warn("Resetting the {} session with {} after its handler failed", service, peerName, cause);
         messenger.reportFailure(cause);
         if (link != null) {

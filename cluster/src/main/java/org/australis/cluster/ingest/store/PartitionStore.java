@@ -21,12 +21,15 @@ import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.SnapshotFile;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member's copy of a partition. It keeps two states, one at the commit index and one at the end of the log, so the
  * uncommitted entries between them take no memory. A checkpoint of the committed state bounds the replay at a restart.
  */
 public final class PartitionStore {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionStore.class);
     private static final FileFormat CHECKPOINT_FORMAT = FileFormats.INGEST_CHECKPOINT;
     /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
     private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
@@ -124,8 +127,7 @@ public final class PartitionStore {
             columns = null;
             view.addLoggedStreams();
         } else if (encoded.entry() instanceof LogEntry.Segment segment) {
-            if (!offers.isEmpty()
-                    && offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns())) {
+            if (!offers.isEmpty() && mayContradictOffers(segment)) {
                 discardOffers();
             }
             view.addSegment(segment, originNanos);
@@ -300,6 +302,16 @@ public final class PartitionStore {
             });
         }
         return StepPlanner.findStepEnd(segments, from, bound, maxRowCount);
+    }
+
+    /** The entry is already logged, so a failed read must not leave the offers, and the scans that read them, in place. */
+    private boolean mayContradictOffers(LogEntry.Segment segment) {
+        try {
+            return offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns());
+        } catch (AustralisException | UncheckedIOException exception) {
+            LOG.warn("Discarding the offers of {}, which cannot be read: {}", table.name(), exception.getMessage());
+            return true;
+        }
     }
 
     private void discardOffers() {
