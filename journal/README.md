@@ -18,12 +18,14 @@ One file per design decision: the problem, the options, the measurements and wha
 | [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
 | [console](console.md) | The console and the cause of a wait |
+| [damaged-blocks](damaged-blocks.md) | Repairing one block of a record |
 | [delay-budget](delay-budget.md) | The delay budget |
 | [delay-policy](delay-policy.md) | After the first timeout: process at once, or delay every bucket |
 | [differential-testing](differential-testing.md) | Comparing random queries with DuckDB |
 | [event-loop](event-loop.md) | The event loop |
 | [exact-sums](exact-sums.md) | Exact sums |
 | [expression-code-generation](expression-code-generation.md) | Expression code generation |
+| [fail-stop](fail-stop.md) | Stopping after an escaped exception |
 | [failed-queries](failed-queries.md) | Failed replicas, lost state, and continuing without a gap |
 | [file-input](file-input.md) | File input |
 | [freshness-check](freshness-check.md) | Checking freshness |
@@ -79,6 +81,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [spool-quota](spool-quota.md) | How much a blocked replica spools |
 | [stable-and-tentative-lanes](stable-and-tentative-lanes.md) | Correcting without going silent |
 | [stable-label](stable-label.md) | The lane decides what is stable |
+| [sync-marker](sync-marker.md) | Telling damage from a torn write |
 | [temporal-join](temporal-join.md) | Temporal join |
 | [ten-minute-split](ten-minute-split.md) | The first ten-minute split on 300 nodes |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |
