@@ -41,9 +41,6 @@ public final class SimulatedWorld {
     private final EventQueue events = new EventQueue();
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
     private final SimulatedNetwork network;
-    /** What would stop a real process fails the run. */
-    private final Thread.UncaughtExceptionHandler fatalErrorHandler = (_, error) -> fail(error);
-
     private @Nullable Throwable reportedFailure;
     private Capacities capacities = Capacities.DEFAULT;
     private long eventCount;
@@ -168,7 +165,8 @@ public final class SimulatedWorld {
         }
         Thread thread = Thread.currentThread();
         Thread.UncaughtExceptionHandler previousHandler = thread.getUncaughtExceptionHandler();
-        thread.setUncaughtExceptionHandler(fatalErrorHandler);
+        // What would stop a real process fails the run.
+        thread.setUncaughtExceptionHandler((_, error) -> fail(error));
         try {
             if (owner == null) {
                 event.run();

@@ -16,6 +16,8 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The on-disk part of a {@link SegmentLog}: {@link BlockFile}s, indexed by time. See journal/damaged-blocks.md.
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * after a restart, by a gap between the files, a read or the scrub.
  */
 final class BlockFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(BlockFiles.class);
+
     private record Key(long to, long number) {
         static final Comparator<Key> ORDER = Comparator.comparingLong(Key::to).thenComparingLong(Key::number);
 
@@ -245,7 +249,10 @@ final class BlockFiles {
         for (BlockFile file : findFilesEndingAfter(time)) {
             damageEnd = Math.min(damageEnd, file.findNextBlockStart(time));
         }
-        damagedSpans.add(time, damageEnd);
+        if (!damagedSpans.contains(time, damageEnd)) {
+            LOG.error("{} has no intact block for {}", directory, new Span(time, damageEnd));
+            damagedSpans.add(time, damageEnd);
+        }
         return damageEnd;
     }
 }
