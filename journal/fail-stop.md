@@ -14,8 +14,8 @@ followed. `Futures.addCallbacks` was a second hole, also in the simulation: it l
 
 ## Decision
 
-What escapes is fatal. Code that has no scheduler at hand reports to the thread's handler of uncaught exceptions, which the
-loop and the simulation both set. The node does not wait for its syncs before it exits, since they may hang.
+What escapes is fatal. Code that has no scheduler at hand reports to `FatalErrors`, whose scoped handler the
+loop and the simulation both bind. The thread's handler of uncaught exceptions did the same, but deterministic code may not use `Thread`. The node does not wait for its syncs before it exits, since they may hang.
 
 Four boundaries still contain an exception, because input from outside reaches them and a crash would repeat at each retry:
 

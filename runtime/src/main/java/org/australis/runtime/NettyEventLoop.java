@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.australis.core.io.Clock;
+import org.australis.core.io.FatalErrors;
 import org.australis.core.io.RepeatingTimer;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -77,9 +78,8 @@ final class NettyEventLoop implements Scheduler {
 
     NettyEventLoop(String name, Clock clock) {
         this.clock = clock;
-        thread = new FastThreadLocalThread(this::runUntilStopped, name);
+        thread = new FastThreadLocalThread(() -> FatalErrors.runWithHandler(this::fail, this::runUntilStopped), name);
         thread.setDaemon(true);
-        thread.setUncaughtExceptionHandler((_, error) -> fail(error));
         ioLoop = new ManualIoEventLoop(thread, NettyTransports.createIoHandlerFactory());
         stallDetector = new StallDetector(clock, thread, LOGGER::warn);
         offloadPool = ThreadPools.createPool(name + "-offload", OFFLOAD_THREAD_COUNT);

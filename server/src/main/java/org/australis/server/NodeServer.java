@@ -94,6 +94,10 @@ public final class NodeServer implements AutoCloseable {
         process.close();
     }
 
+    ProcessEnvironment getProcess() {
+        return process;
+    }
+
     Endpoint getEndpoint() {
         return endpoint;
     }

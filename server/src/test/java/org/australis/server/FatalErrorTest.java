@@ -18,8 +18,6 @@ import org.australis.runtime.ClusterDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class FatalErrorTest {
@@ -28,27 +26,20 @@ class FatalErrorTest {
     @TempDir
     Path path;
 
-    /** Runs a node. A line on standard input makes an exception escape: from a worker, or on the thread named by it. */
+    /** Runs a node. A line on standard input makes an exception escape from another of its threads. */
     static final class FailingNode {
         private FailingNode() {}
 
         static void main(String[] arguments) {
             Thread.ofPlatform().daemon().start(() -> {
-                String threadName = IO.readln();
-                RuntimeException exception = new IllegalStateException(MESSAGE);
-                Thread thread = Thread.getAllStackTraces().keySet().stream()
-                        .filter(candidate -> candidate.getName().equals(threadName))
-                        .findFirst()
-                        .orElseThrow(() -> exception);
-                thread.getUncaughtExceptionHandler().uncaughtException(thread, exception);
+                throw new IllegalStateException(IO.readln());
             });
             NodeMain.runNode(new ClusterDirectory(Path.of(arguments[0])), "n0");
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"n0", "worker"})
-    void escapedExceptionEndsTheProcess(String threadName) throws Exception {
+    @Test
+    void escapedExceptionEndsTheProcess() throws Exception {
         TestCluster.createDirectory(path, 1);
         Process node = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -61,13 +52,30 @@ class FatalErrorTest {
         try {
             assertThat(node.errorReader().lines().anyMatch(line -> line.contains("is serving")))
                     .isTrue();
-            node.outputWriter().append(threadName).append('\n').flush();
+            node.outputWriter().append(MESSAGE).append('\n').flush();
 
             assertThat(node.waitFor(20, TimeUnit.SECONDS)).isTrue();
             assertThat(node.exitValue()).isOne();
             assertThat(node.errorReader().lines()).anyMatch(line -> line.contains(MESSAGE));
         } finally {
             node.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void exceptionOnTheLoopStopsTheNodeWhichThenRecovers() {
+        try (TestCluster cluster = new TestCluster(path, 1)) {
+            cluster.getClient().executeSql("CREATE TABLE t (ts TIMESTAMP(6) NOT NULL) WITH (time_column = 'ts')");
+            NodeServer node = cluster.getNode("n0");
+            node.getProcess().execute(() -> {
+                throw new IllegalStateException(MESSAGE);
+            });
+
+            assertThatThrownBy(node.getTermination()::join).hasRootCauseMessage(MESSAGE);
+            cluster.stopNode("n0");
+            cluster.startNode("n0");
+            assertThat(cluster.getClient().describeTable("t").definition().name())
+                    .isEqualTo("t");
         }
     }
 

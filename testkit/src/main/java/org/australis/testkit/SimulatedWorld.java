@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.FatalErrors;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -163,20 +164,11 @@ public final class SimulatedWorld {
             String processName = owner == null ? "test" : owner.getProcessName();
             Thread.currentThread().setName(String.format(Locale.ROOT, "%.4f %s", getTime() / 1e9, processName));
         }
-        Thread thread = Thread.currentThread();
-        Thread.UncaughtExceptionHandler previousHandler = thread.getUncaughtExceptionHandler();
-        // What would stop a real process fails the run.
-        thread.setUncaughtExceptionHandler((_, error) -> fail(error));
         try {
-            if (owner == null) {
-                event.run();
-            } else {
-                owner.dispatch(event);
-            }
+            // What would stop a real process fails the run.
+            FatalErrors.runWithHandler(this::fail, owner == null ? event::run : () -> owner.dispatch(event));
         } catch (RuntimeException | AssertionError exception) {
             fail(exception);
-        } finally {
-            thread.setUncaughtExceptionHandler(previousHandler);
         }
         if (eventCountAtInstant > MAX_EVENTS_PER_INSTANT) {
             fail(new IllegalStateException("livelock: " + eventCountAtInstant + " events ran in one instant"));

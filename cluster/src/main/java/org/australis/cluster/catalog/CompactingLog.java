@@ -64,11 +64,6 @@ public final class CompactingLog {
         return List.of();
     }
 
-    /** Returns whether {@link #recover} has found damage that no durable base record has replaced yet. */
-    public boolean isDamaged() {
-        return !damageByName.isEmpty();
-    }
-
     /** Returns the format version of the current file. */
     public int getVersion() {
         return file == null ? format.version() : file.getVersion();
