@@ -33,7 +33,14 @@ With one thread, though, a 60 s `beam_health` took 80 s per chunk, twice the chu
 | `pair_coincidence`, `transient_alert` | 1 each |
 | `sky_hotspot`, `cone_coincidence`, loading | 0.6 each |
 
-One chunk takes 6 GB of memory. The failure-free reference takes 1.2 core-seconds per second and view. The harness held 263 MB after
+Two more runs had 32 concurrent statements on 7 cores, and a 4 GB Java heap. Neither spilled.
+
+| Input | Queries | DuckDB, s | CPU time with the reference, s | Peak memory, GB |
+|---|---|---|---|---|
+| 180 s | 200 | 305 | 2,103 | 11.7 |
+| 830 s, 332 million tuples | 20, two of each family | 299 | 1,930 | 12.7 |
+
+All 200 queries over 830 s thus need about 8,600 core-seconds, or 4.5 minutes of 32 cores. The failure-free reference takes 1.2 core-seconds per second and view. The harness held 263 MB after
 454,000 events with 1.2 million stable rows, and a ten-minute run has 10 to 15 times as many.
 
 ## Tests
