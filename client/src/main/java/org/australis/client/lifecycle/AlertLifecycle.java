@@ -67,23 +67,27 @@ public final class AlertLifecycle {
         for (int count = reader.readCount(MAX_CLOSED_ID_COUNT); count > 0; count--) {
             lifecycle.closedIds.putAndMoveToLast(reader.readLong(), reader.readBoolean());
         }
-        Batch tentativeRows = lifecycle.readRows(reader);
-        Batch openRows = lifecycle.readRows(reader);
+        // A few bytes can expand to millions of rows, so the batches are decoded after the rest has proved valid.
+        WireReader tentativeRows = lifecycle.skipRows(reader);
+        WireReader openRows = lifecycle.skipRows(reader);
         lifecycle.matcher = reader.remaining() == 0 ? null : AlertMatcher.readState(reader);
-        lifecycle.identifyRows(tentativeRows).forEach(lifecycle.tentativeRows::addRow);
-        for (AlertRow row : lifecycle.identifyRows(openRows)) {
+        lifecycle.identifyRows(BatchCodec.read(tentativeRows)).forEach(lifecycle.tentativeRows::addRow);
+        for (AlertRow row : lifecycle.identifyRows(BatchCodec.read(openRows))) {
             lifecycle.openAlerts.put(row.id(), row);
             lifecycle.scheduleWithdrawalIfAbsent(row.id());
         }
         return lifecycle;
     }
 
-    private Batch readRows(WireReader reader) {
+    /** Moves past a batch, and returns a reader at its start. */
+    private WireReader skipRows(WireReader reader) {
         int columnCount = BatchCodec.peekColumnCount(reader);
         if (columnCount >= 0 && keyColumns.stream().anyMatch(column -> column < 0 || column >= columnCount)) {
             throw AustralisException.corrupt("the stored alerts lack one of the key columns " + keyColumns);
         }
-        return BatchCodec.read(reader);
+        WireReader start = reader.duplicate();
+        BatchCodec.skip(reader);
+        return start;
     }
 
     private List<AlertRow> identifyRows(Batch batch) {

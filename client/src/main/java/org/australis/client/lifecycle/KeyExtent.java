@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -22,7 +23,15 @@ final class KeyExtent {
     }
 
     static KeyExtent readState(WireReader reader) {
-        return new KeyExtent(reader.readList(point -> point.readList(value -> new BigDecimal(value.readString()))));
+        return new KeyExtent(reader.readList(point -> point.readList(KeyExtent::readCoordinate)));
+    }
+
+    private static BigDecimal readCoordinate(WireReader reader) {
+        try {
+            return new BigDecimal(reader.readString());
+        } catch (NumberFormatException _) {
+            throw AustralisException.corrupt("a coordinate of a stored alert is not a decimal number");
+        }
     }
 
     void writeState(WireWriter writer) {

@@ -65,12 +65,20 @@ public final class BatchCodec {
         return header.readCount(MAX_ROW_COUNT) == 0 ? -1 : header.readCount(MAX_COLUMN_COUNT);
     }
 
+    /** Moves past a batch and checks its structure, without allocating its columns. */
+    public static void skip(WireReader reader) {
+        int rowCount = reader.readCount(MAX_ROW_COUNT);
+        if (rowCount > 0) {
+            skipColumns(reader, rowCount, readColumnCount(reader, rowCount));
+        }
+    }
+
     public static Batch read(WireReader reader) {
         int rowCount = reader.readCount(MAX_ROW_COUNT);
         if (rowCount == 0) {
             return Batch.EMPTY;
         }
-        Column[] columns = new Column[reader.readCount((int) Math.min(MAX_COLUMN_COUNT, MAX_VALUE_COUNT / rowCount))];
+        Column[] columns = new Column[readColumnCount(reader, rowCount)];
         if (rowCount * (columns.length + 1L) > MAX_UNCHECKED_VALUE_COUNT) {
             skipColumns(reader.duplicate(), rowCount, columns.length);
         }
@@ -85,6 +93,10 @@ public final class BatchCodec {
             return new Batch(rowCount, times.values(), columns);
         }
         throw createTimeColumnError(reader, timeColumn);
+    }
+
+    private static int readColumnCount(WireReader reader, int rowCount) {
+        return reader.readCount((int) Math.min(MAX_COLUMN_COUNT, MAX_VALUE_COUNT / rowCount));
     }
 
     private static void skipColumns(WireReader reader, int rowCount, int columnCount) {

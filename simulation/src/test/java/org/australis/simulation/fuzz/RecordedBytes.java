@@ -2,6 +2,7 @@ package org.australis.simulation.fuzz;
 
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -12,10 +13,20 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.australis.client.lifecycle.AlertLifecycle;
+import org.australis.client.subscriber.QueryEvent;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
 import org.australis.core.io.Storage;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.KeyTolerance;
+import org.australis.core.schema.Schema;
 import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
@@ -55,6 +66,7 @@ final class RecordedBytes {
         simulation.runFor(8 * SECOND);
         world.listProcesses().forEach(this::addFiles);
         samples.addAll(framesByShape.values());
+        samples.add(encodeAlertState());
         // Small values are valid in most formats, also in those that the simulation does not write.
         SplittableRandom random = world.createRandom();
         for (int index = 0; index < 20; index++) {
@@ -101,6 +113,20 @@ final class RecordedBytes {
         } catch (AustralisException refusal) {
             return false;
         }
+    }
+
+    /** The simulation has no subscriber whose key has a tolerance. */
+    private static byte[] encodeAlertState() {
+        Schema schema = Schema.of(new Field("dm", DataType.BIGINT));
+        List<KeyTolerance> tolerances = List.of(new KeyTolerance(List.of(0), BigDecimal.ONE));
+        AlertLifecycle lifecycle = new AlertLifecycle(
+                new QueryDescription(1, "q", schema, List.of(0), 0, 1, false, 0, List.of(), List.of(), 1, tolerances),
+                0);
+        Batch rows = new Batch(1, new long[] {5}, new Column[] {new Column.Longs(new long[] {300}, null)});
+        lifecycle.applyEvent(new QueryEvent.Stable(0, 10, rows), 0);
+        WireWriter writer = new WireWriter();
+        lifecycle.writeState(writer);
+        return writer.toByteArray();
     }
 
     private void addFiles(SimulatedProcess process) {
