@@ -9,7 +9,7 @@ for program in spin gcc; do
     command -v $program >/dev/null || { echo "error: '$program' is not on PATH" >&2; exit 1; }
 done
 
-# The columns: the model, its six bounds in the order of check_case, and the planted bug.
+# The columns: the model, its bounds in the order of check_case, and the planted bug.
 quick_cases='
 ingest 3 2 2 2 1 1 none
 ingest 3 2 2 3 0 1 none
@@ -25,8 +25,19 @@ catalog 3 3 1 2 2 1 TIMEOUT
 catalog 3 3 1 2 2 1 NO_LOG_FLOOR
 catalog 3 3 1 2 3 1 NO_TERM_FLOOR
 catalog 3 3 1 2 3 1 UNCOMMITTED_BARRIER
-catalog 3 3 1 2 2 0 READ_WITHOUT_MAJORITY'
+catalog 3 3 1 2 2 0 READ_WITHOUT_MAJORITY
+watermark 3 1 none
+watermark 3 1 CONFIRM_WITHOUT_DIGEST
+watermark 3 1 TRUST_COMPLETE_CONTENT
+watermark 3 1 INVALIDATE_WITHOUT_LOOKBACK
+watermark 3 1 IGNORE_RUNNING_STEP
+watermark 3 1 CONFIRM_BEFORE_COMMIT
+watermark 3 1 OWN_OUTPUT_WITHOUT_DIGEST
+watermark 3 1 ADOPT_LANE_BEYOND_WATERMARK
+watermark 3 1 CHECKPOINT_DURING_WARM_UP'
 further_cases='
+watermark 3 3 none
+watermark 4 0 none
 catalog 5 2 1 2 2 1 none
 catalog 3 3 3 3 4 1 none
 catalog 3 3 3 2 2 2 none
@@ -47,10 +58,11 @@ catalog 3 3 2 2 2 2 MAJORITY_ROLLED_BACK
 catalog 5 2 1 1 2 1 HELLOS_OF_A_MAJORITY'
 
 check_case() {
-    local model=$1 bug=$8 label=$1 names options=()
+    local model=$1 bug=${!#} label=$1 names options=()
     case $model in
         ingest) names='NODE_COUNT SET_SIZE EPOCH_COUNT TERM_COUNT SEGMENT_COUNT FAULT_COUNT' ;;
         catalog) names='VOTER_COUNT CANDIDATE_COUNT FAULTY_COUNT TERM_COUNT ENTRY_COUNT FAULT_COUNT' ;;
+        watermark) names='SPAN_COUNT FAULT_COUNT' ;;
     esac
     for name in $names; do
         shift
@@ -67,7 +79,7 @@ check_case() {
     } >output 2>&1
     if [[ $bug == none ]] && grep -q 'errors: 0$' output && ! grep -qE 'not completed|depth too small|MEMLIM' output; then
         echo "holds    $label: $(awk '/states, stored/ { print $1 }' output) states"
-    elif [[ $bug != none ]] && grep -qE 'assertion violated.*(committed_log|led_terms|quorum)' output; then
+    elif [[ $bug != none ]] && grep -qE 'assertion violated.*(committed|led_terms|quorum)' output; then
         echo "rejected $label"
     else
         echo "FAILED   $label"
@@ -82,4 +94,4 @@ export -f check_case
 export model_directory work_directory
 core_count=$(getconf _NPROCESSORS_ONLN)
 { [[ $# == 1 ]] || echo "$further_cases"; echo "$quick_cases"; } |
-    xargs -n 8 -P $((core_count < 4 ? core_count : 4)) bash -c 'check_case "$@"' check_case
+    xargs -L 1 -P $((core_count < 4 ? core_count : 4)) bash -c 'check_case "$@"' check_case
