@@ -22,6 +22,7 @@ import org.australis.cluster.placement.ReplicaReplacer;
 import org.australis.cluster.security.TokenService;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.storage.FileFormats;
+import org.australis.dpc.WorkMeter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +119,10 @@ public final class ClusterNode {
 
     private String describeCatalogProblem(@Nullable CatalogVoter voter) {
         return voter == null || !catalog.getDivergence().isEmpty() ? catalog.getDivergence() : voter.describeWait();
+    }
+
+    public List<WorkMeter.Total> listWorkTotals() {
+        return fragments.listWorkTotals();
     }
 
     private ReplicaReport createReplicaReport(boolean isVoting) {

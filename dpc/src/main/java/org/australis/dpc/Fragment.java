@@ -1,5 +1,7 @@
 package org.australis.dpc;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
@@ -12,9 +14,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delay, process, correct. With no failure only the stable lane runs. At a missed deadline it is forked into a
- * tentative lane, which answers from whatever has arrived. After healing, the stable lane redoes the backlog in the
- * background while the tentative lane keeps answering, until the stable lane has caught up.
+ * Delay, process, correct. With no failure only the stable lane runs. At a missed deadline it is forked into a tentative
+ * lane, which answers from whatever has arrived. Tentative output over complete input is not computed again: it is confirmed
+ * when its input commits. The stable lane computes only the other spans, in the background.
+ *
+ * <table>
+ * <caption>How the stable frontier passes a span, once the span's input is stable</caption>
+ * <tr><th>The span is<th>Work<th>Afterwards
+ * <tr><td>in {@link UnconfirmedOutput}<td>{@code CONFIRM}<td>The stable lane skips it. At the tentative lane's cursor, that lane becomes the stable lane.
+ * <tr><td>old, under {@link Backlog#SKIP}<td>none<td>The stable lane skips it, and consumers fetch it.
+ * <tr><td>any other<td>{@code STABLE}<td>At the tentative lane's cursor, that lane is discarded.
+ * </table>
+ *
+ * <p>Invariants: the stable lane's output frontier is the stable frontier, and it reads only stable input. Lanes are
+ * created, replaced and skipped only while no step runs.
  */
 public final class Fragment {
     private static final Logger LOG = LoggerFactory.getLogger(Fragment.class);
@@ -24,26 +37,10 @@ public final class Fragment {
 
     private static final long FOREGROUND_SLICE_NANOS = 3 * Timestamps.MILLISECOND;
     private static final int MAX_FOREGROUND_STEP_COUNT = 16;
-
     private static final long BLOCKED_NANOS = Timestamps.SECOND;
+
     /** If all input is arriving, a stable lane that stands still is usually waiting for a backlog that is about to commit. */
     private static final long BLOCKED_WITH_ALL_INPUT_NANOS = 8 * Timestamps.SECOND;
-
-    /** Receives a fragment's results. */
-    public interface Output {
-        /**
-         * Publishes a bucket, which is stable if it lacks nothing.
-         *
-         * @param originNanos when its oldest input was sent, or {@link OriginTimeline#NO_ORIGIN}
-         */
-        void emit(Bucket bucket, long originNanos, boolean isRevision);
-
-        /** Under {@link Backlog#SKIP}, announces that the output before {@code frontier} can be computed as stable. */
-        default void announceSkippedBacklog(long frontier) {}
-
-        /** The stable lane or the storage has thrown. The fragment has closed itself. */
-        void onFailure(RuntimeException error);
-    }
 
     /** What the stable lane does with input that is no longer live. */
     public enum Backlog {
@@ -54,30 +51,33 @@ public final class Fragment {
 
     private enum Work {
         STABLE,
+        CONFIRM,
         FORK,
         TENTATIVE,
         REVISION
     }
 
     private final Environment environment;
+    private final StepResources resources;
     private final FragmentProgram program;
     private final SUnion union;
     private final OriginTimeline timeline;
     private final LatenessDetector lateness;
     private final Backlog backlog;
-    private final Output output;
+    private final FragmentOutput output;
+    private final StepRunner runner;
     private final Reviser reviser;
     private final RevisionPacer pacer;
     private final SUnion.Listener listener = new UnionListener();
+    private final List<Runnable> stateWaiters = new ArrayList<>();
     private Lane stableLane;
     private @Nullable Lane tentativeLane;
+    private UnconfirmedOutput unconfirmed;
     private long lastStableAdvanceNanos;
     private long minLiveFrom = Timestamps.BEGINNING;
-    /** Under {@link Backlog#SKIP}, whether the stable lane only follows the stable frontier, without any state. */
+    /** Under {@link Backlog#SKIP}, whether the stable lane has skipped input since the tentative lane was forked. */
     private boolean isSkipping;
-
-    private long skippedEnd = Timestamps.BEGINNING;
-    /** The end of the last step in which a tentative lane or a revision failed. */
+    /** The end of the last step in which a tentative lane failed. */
     private long failedStepEnd = Timestamps.BEGINNING;
 
     private boolean foregroundScheduled;
@@ -88,21 +88,25 @@ public final class Fragment {
 
     public Fragment(
             Environment environment,
+            StepResources resources,
             FragmentProgram program,
             SUnion union,
             Lane stableLane,
             Backlog backlog,
-            Output output) {
+            FragmentOutput output) {
         this.environment = environment;
         this.program = program;
         this.union = union;
         this.stableLane = stableLane;
         this.backlog = backlog;
         this.output = output;
+        this.resources = resources;
+        runner = new StepRunner(environment, resources.liveSlots(), this::startDueRevision);
         timeline = union.getTimeline();
         lateness = new LatenessDetector(environment.clock(), timeline);
         reviser = new Reviser(program);
         pacer = new RevisionPacer(timeline.getDeadlineNanos());
+        unconfirmed = new UnconfirmedOutput(program);
         lastStableAdvanceNanos = environment.clock().monotonicNanos();
     }
 
@@ -112,7 +116,7 @@ public final class Fragment {
                     Timestamps.BEGINNING, environment.clock().monotonicNanos() - INITIAL_HISTORY_NANOS);
         }
         union.addListener(listener);
-        listener.onFrontierChange();
+        scheduleWork();
     }
 
     /** Returns STABLE, TENTATIVE or CORRECTING. */
@@ -121,6 +125,28 @@ public final class Fragment {
             return FeedState.STABLE;
         }
         return isStableLaneBlocked(BLOCKED_NANOS) ? FeedState.TENTATIVE : FeedState.CORRECTING;
+    }
+
+    public Lane getStableLane() {
+        return stableLane;
+    }
+
+    /** Runs {@code task} as soon as no step runs and the stable lane {@link Lane#hasUsableState}, or after {@link #close}. */
+    public void runWithStableState(Runnable task) {
+        stateWaiters.add(task);
+        scheduleWork();
+    }
+
+    /** Returns whether a step is on a worker thread. No lane's state may be used meanwhile, or after {@link #close} has abandoned it. */
+    public boolean isStepRunning() {
+        return runner.isBusy();
+    }
+
+    /** Looks for work after a change that the union does not report, such as that of the input's quota. */
+    public void poll() {
+        if (stableLane.getCursor() < union.getStableFrontier()) {
+            scheduleWork();
+        }
     }
 
     /** Returns whether the output is late, and cannot be tentative because input that made a lane fail still affects it. */
@@ -139,31 +165,34 @@ public final class Fragment {
         return tentativeLane == null ? cursor : Math.min(cursor, tentativeLane.getCursor());
     }
 
-    /** Returns the time that foreground steps have taken since the last call. */
+    /** Returns the time that foreground steps have taken on the event loop since the last call. */
     public long takeBusyNanos() {
         long nanos = busyNanos;
         busyNanos = 0;
         return nanos;
     }
 
+    /** Stops the fragment. A running step is abandoned, and may use the program until it notices. */
     public void close() {
         closed = true;
+        runner.cancel();
         union.removeListener(listener);
+        stateWaiters.forEach(environment.scheduler()::execute);
+        stateWaiters.clear();
     }
 
     private final class UnionListener implements SUnion.Listener {
         @Override
         public void onFrontierChange() {
-            if (backlog == Backlog.SKIP) {
-                skipBacklog();
-            }
             scheduleWork();
         }
 
         @Override
         public void onInputChange(Span span, boolean isLive) {
-            if (tentativeLane != null && span.from() < tentativeLane.getOutputFrontier()) {
-                reviser.recordChange(span.from(), Math.min(span.to(), tentativeLane.getOutputFrontier()), isLive);
+            if (tentativeLane != null && span.from() < tentativeLane.getReadFrontier()) {
+                long to = Math.min(span.to(), tentativeLane.getReadFrontier());
+                unconfirmed.recordChange(span.from(), to);
+                reviser.recordChange(span.from(), to, isLive);
                 if (isLive) {
                     long now = environment.clock().monotonicNanos();
                     pacer.recordLiveChange(now, timeline.findOrigin(span.from()));
@@ -177,33 +206,47 @@ public final class Fragment {
         }
     }
 
-    /**
-     * Once the stable lane has skipped input, it runs no step beside the tentative lane. That lane takes its place when
-     * the input is committed in time again, so the end of a correction costs neither a warm-up nor a second execution.
-     */
-    private void skipBacklog() {
-        long stableFrontier = union.getStableFrontier();
-        long frontier = Math.min(stableFrontier, getLiveFrom());
-        Lane lane = tentativeLane;
-        isSkipping = lane != null
-                && (isSkipping || stableLane.getOutputFrontier() < Math.min(getLiveFrom(), lane.getOutputFrontier()));
-        if (lane != null && isSkipping) {
-            frontier = Math.max(frontier, Math.min(stableFrontier, lane.getOutputFrontier()));
-            if (stableFrontier >= timeline.getOverdueFrontier() && lane.hasReadAllInput() && !reviser.hasLiveWork()) {
-                replaceStableLane(lane);
-            }
+    private void scheduleWork() {
+        if (closed || runner.isBusy()) {
+            return;
         }
-        if (frontier > stableLane.getOutputFrontier()) {
-            replaceStableLane(Lane.createEmpty(program, frontier));
+        if (backlog == Backlog.SKIP) {
+            skipBacklog();
         }
-        output.announceSkippedBacklog(Math.min(stableFrontier, skippedEnd));
+        while (!closed && !stateWaiters.isEmpty() && stableLane.hasUsableState()) {
+            stateWaiters.removeFirst().run();
+        }
+        if (closed || foregroundScheduled) {
+            return;
+        }
+        Work work = findForegroundWork();
+        if (work != null) {
+            foregroundScheduled = true;
+            union.getTurns().submit(findTimeoutNanos(work), getLane(work).getCursor(), this::runForegroundWork);
+        } else if (!backgroundScheduled && findBackgroundWork() != null) {
+            backgroundScheduled = true;
+            long order = reviser.hasLiveWork() ? Timestamps.BEGINNING : stableLane.getCursor();
+            resources
+                    .backgroundSlots()
+                    .acquire(
+                            order,
+                            slot -> environment.scheduler().executeInBackground(order, () -> runBackgroundWork(slot)));
+        }
     }
 
-    private void replaceStableLane(Lane lane) {
-        stableLane = lane;
-        skippedEnd = lane.getOutputFrontier();
-        onStableAdvance();
-        isSkipping &= tentativeLane != null;
+    /** Once the stable lane has skipped input, it computes nothing that the tentative lane has passed. */
+    private void skipBacklog() {
+        long frontier = getLiveFrom();
+        if (tentativeLane != null) {
+            isSkipping |= stableLane.getOutputFrontier() < Math.min(frontier, tentativeLane.getOutputFrontier());
+            frontier = isSkipping ? Math.max(frontier, tentativeLane.getOutputFrontier()) : frontier;
+        }
+        frontier = Math.min(frontier, findStableStepLimit());
+        if (frontier > stableLane.getOutputFrontier()) {
+            stableLane.skipOutputTo(frontier);
+            onStableAdvance();
+            output.announceSkippedBacklog(frontier);
+        }
     }
 
     /** Returns what must run now to keep the output fresh. */
@@ -214,7 +257,10 @@ public final class Fragment {
             if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
                 return Work.TENTATIVE;
             }
-            if (backlog == Backlog.SKIP && canStepStableLane()) {
+            if (canConfirm()) {
+                return Work.CONFIRM;
+            }
+            if (backlog == Backlog.SKIP && !isSkipping && canStepStableLane()) {
                 return Work.STABLE;
             }
             Reviser.Revision revision = reviser.getRevision();
@@ -232,13 +278,6 @@ public final class Fragment {
         return isLate && union.getTentativeFrontier() > findMinTentativeStart() ? Work.FORK : null;
     }
 
-    /** Until the stable lane has passed a failed step, no other lane reads that step's input again. */
-    private long findMinTentativeStart() {
-        return stableLane.getOutputFrontier() >= failedStepEnd
-                ? stableLane.getOutputFrontier()
-                : Timestamps.add(failedStepEnd, program.lookback());
-    }
-
     private @Nullable Work findBackgroundWork() {
         Reviser.Revision revision = reviser.getRevision();
         if (canStepStableLane() && (revision == null || !revision.isLive())) {
@@ -247,105 +286,224 @@ public final class Fragment {
         return revision != null ? Work.REVISION : null;
     }
 
-    private void scheduleWork() {
-        if (closed || foregroundScheduled) {
-            return;
-        }
-        Work work = findForegroundWork();
-        if (work != null) {
-            foregroundScheduled = true;
-            long timeoutNanos =
-                    timeline.getDeadlineNanos() + (work == Work.REVISION ? timeline.getDeadlineNanos() / 8 : 0);
-            union.getTurns().submit(timeoutNanos, findPosition(work), () -> {
-                long startNanos = environment.clock().monotonicNanos();
-                runForegroundWork();
-                busyNanos += environment.clock().monotonicNanos() - startNanos;
-            });
-        } else if (!backgroundScheduled && findBackgroundWork() != null) {
-            backgroundScheduled = true;
-            environment
-                    .scheduler()
-                    .executeInBackground(reviser.hasLiveWork() ? Timestamps.BEGINNING : stableLane.getCursor(), () -> {
-                        backgroundScheduled = false;
-                        runWork(findBackgroundWork());
-                    });
-        }
-    }
-
     /** Runs several small steps, so that a lane catches up even if its turn comes less often than its boundaries. */
     private void runForegroundWork() {
-        long endNanos = environment.clock().monotonicNanos() + FOREGROUND_SLICE_NANOS;
-        Work work = findForegroundWork();
-        for (int count = 0; work != null && !closed && count < MAX_FOREGROUND_STEP_COUNT; count++) {
-            runWork(work);
-            work = environment.clock().monotonicNanos() < endNanos ? findForegroundWork() : null;
-            work = work != null && union.getTurns().hasTurnBefore(findPosition(work)) ? null : work;
+        long startNanos = environment.clock().monotonicNanos();
+        for (int count = 0; count < MAX_FOREGROUND_STEP_COUNT && !closed && !runner.isBusy(); count++) {
+            Work work = findForegroundWork();
+            if (work == null
+                    || (count > 0
+                            && (environment.clock().monotonicNanos() - startNanos >= FOREGROUND_SLICE_NANOS
+                                    || union.getTurns()
+                                            .hasTurnBefore(getLane(work).getCursor())))) {
+                break;
+            }
+            runWork(work, null);
         }
         foregroundScheduled = false;
+        busyNanos += environment.clock().monotonicNanos() - startNanos;
         scheduleWork();
     }
 
-    private void runWork(@Nullable Work work) {
-        if (closed) {
-            return;
+    private void runBackgroundWork(WorkerSlots.Slot slot) {
+        backgroundScheduled = false;
+        Work work = closed || runner.isBusy() ? null : findBackgroundWork();
+        if (work != null) {
+            runWork(work, slot);
         }
-        Lane lane = work == null ? stableLane : getLane(work);
+        if (work == null || !runner.isBusy()) {
+            slot.release();
+        }
+        scheduleWork();
+    }
+
+    private void runWork(Work work, WorkerSlots.@Nullable Slot backgroundSlot) {
+        LaneListener laneListener = new LaneListener(work, getLane(work));
         try {
             switch (work) {
-                case STABLE -> stepStableLane();
+                case CONFIRM -> confirmOutput();
                 case FORK -> forkTentativeLane();
-                case TENTATIVE -> stepTentativeLane();
-                case REVISION -> stepRevision();
-                case null -> {}
+                case STABLE, TENTATIVE, REVISION -> laneListener.startStep(backgroundSlot);
             }
         } catch (RuntimeException exception) {
-            if ((work == Work.TENTATIVE || work == Work.REVISION) && lane.isOwnFailure(exception)) {
-                discardLane(work, lane, exception);
-            } else {
-                close();
-                output.onFailure(exception);
+            laneListener.onFailure(exception);
+        }
+    }
+
+    /** One step of a lane. */
+    private final class LaneListener implements StepRunner.Listener {
+        private final Work work;
+        private final Lane lane;
+        private final long originNanos;
+        private final boolean lackedInput;
+
+        LaneListener(Work work, Lane lane) {
+            this.work = work;
+            this.lane = lane;
+            originNanos =
+                    work == Work.REVISION ? OriginTimeline.NO_ORIGIN : timeline.findOrigin(lane.getOutputFrontier());
+            lackedInput = lane.lacksCurrentInput();
+        }
+
+        void startStep(WorkerSlots.@Nullable Slot backgroundSlot) {
+            if (work == Work.REVISION && finishRevision()) {
+                return;
+            }
+            long spanEnd = timeline.findSpanEnd(
+                    lane.getOutputFrontier(), environment.clock().monotonicNanos());
+            long limit = switch (work) {
+                case STABLE -> Math.min(findStableStepLimit(), spanEnd);
+                case TENTATIVE -> Math.min(union.getTentativeFrontier(), spanEnd);
+                default -> findRevisionLimit();
+            };
+            long stableFrontier = work == Work.STABLE ? union.getStableFrontier() : Timestamps.BEGINNING;
+            Lane.Step step = lane.prepareStep(union.getInput(), limit, stableFrontier);
+            WorkMeter.Purpose purpose = switch (work) {
+                case STABLE -> WorkMeter.Purpose.STABLE;
+                case TENTATIVE -> WorkMeter.Purpose.TENTATIVE;
+                default -> WorkMeter.Purpose.REVISION;
+            };
+            resources.meter().recordStep(backlog == Backlog.SKIP, purpose, step);
+            runner.runStep(step, backgroundSlot, findTimeoutNanos(work), this);
+        }
+
+        @Override
+        public void onOutput(@Nullable EncodedBucket bucket) {
+            long now = environment.clock().monotonicNanos();
+            if (bucket != null) {
+                output.emit(bucket, originNanos, work == Work.REVISION);
+            }
+            if (work == Work.STABLE) {
+                onStableAdvance();
+                return;
+            }
+            reviser.recordStep(lane, now);
+            if (work == Work.REVISION) {
+                finishRevision();
+            } else if (bucket != null) {
+                unconfirmed.recordOutput(bucket);
+            }
+            if (work == Work.TENTATIVE && lackedInput && !lane.lacksCurrentInput()) {
+                // The stable lane's wait for the backlog begins now.
+                lastStableAdvanceNanos = now;
             }
         }
-        scheduleWork();
-    }
 
-    /** Output over partial input can be far larger than the stable output, so its failure says nothing about that. */
-    private void discardLane(Work work, Lane lane, RuntimeException error) {
-        LOG.warn(
-                "Discarding tentative output of {} before {}: {}",
-                program.identity().fragment(),
-                Timestamps.format(lane.getStepEnd()),
-                error.getMessage());
-        if (work == Work.REVISION) {
-            reviser.finishRevision();
-            scheduleRevisionCheck();
-        } else {
-            failedStepEnd = lane.getStepEnd();
-            tentativeLane = null;
-            reviser.clear();
+        /** Output over partial input can be far larger than the stable output, so its failure says nothing about that. */
+        @Override
+        public void onFailure(RuntimeException error) {
+            if ((work != Work.TENTATIVE && work != Work.REVISION) || !lane.isInterrupted()) {
+                close();
+                output.onFailure(error);
+                return;
+            }
+            LOG.warn(
+                    "Discarding tentative output of {} before {}: {}",
+                    program.identity().fragment(),
+                    Timestamps.format(lane.getReadFrontier()),
+                    error.getMessage());
+            if (work == Work.REVISION) {
+                reviser.finishRevision();
+                scheduleRevisionCheck();
+            } else {
+                failedStepEnd = lane.getReadFrontier();
+                discardTentativeLane();
+            }
         }
-    }
-
-    private long findPosition(Work work) {
-        return getLane(work).getCursor();
     }
 
     private Lane getLane(Work work) {
         return switch (work) {
-            case STABLE, FORK -> stableLane;
+            case STABLE, CONFIRM, FORK -> stableLane;
             case TENTATIVE -> Objects.requireNonNull(tentativeLane);
             case REVISION -> Objects.requireNonNull(reviser.getRevision()).lane();
         };
     }
 
+    private long findTimeoutNanos(Work work) {
+        return timeline.getDeadlineNanos() + (work == Work.REVISION ? timeline.getDeadlineNanos() / 8 : 0);
+    }
+
+    /** The stable lane stops where output can be confirmed, unless the input cannot become stable up to its end without that lane. */
+    private long findStableStepLimit() {
+        UnconfirmedOutput.Entry next = unconfirmed.findFirstFrom(stableLane.getOutputFrontier());
+        return next == null
+                        || next.to() > union.getInput().getStableLimit()
+                        || (next.to() > union.getStableFrontier()
+                                && union.getInput().isWaitingForReader())
+                ? union.getStableFrontier()
+                : Math.min(union.getStableFrontier(), next.from());
+    }
+
     private boolean canStepStableLane() {
-        return union.getStableFrontier() > stableLane.getOutputFrontier();
+        return findStableStepLimit() > stableLane.getOutputFrontier()
+                || (stableLane.getCursor() < Math.min(union.getStableFrontier(), stableLane.getOutputFrontier())
+                        && (!stateWaiters.isEmpty() || union.getInput().isWaitingForReader()));
+    }
+
+    private boolean isStableStateAwaited() {
+        return !stateWaiters.isEmpty() && !stableLane.hasUsableState();
+    }
+
+    private boolean canConfirm() {
+        UnconfirmedOutput.Entry next = unconfirmed.findFirstFrom(stableLane.getOutputFrontier());
+        return next != null
+                && next.from() == stableLane.getOutputFrontier()
+                && next.to() <= union.getStableFrontier()
+                && !isStableStateAwaited();
+    }
+
+    private void confirmOutput() {
+        UnconfirmedOutput.Entry entry =
+                Objects.requireNonNull(unconfirmed.findFirstFrom(stableLane.getOutputFrontier()));
+        Lane lane = Objects.requireNonNull(tentativeLane);
+        unconfirmed.removeFirst();
+        if (output.confirm(new Span(entry.from(), entry.to()), entry.digests())) {
+            if (lane.getCursor() == entry.to()) {
+                stableLane = lane;
+            } else {
+                stableLane.skipOutputTo(entry.to());
+            }
+            onStableAdvance();
+        }
+    }
+
+    private void onStableAdvance() {
+        lastStableAdvanceNanos = environment.clock().monotonicNanos();
+        if (tentativeLane != null && stableLane.getOutputFrontier() >= tentativeLane.getOutputFrontier()) {
+            discardTentativeLane();
+        }
+    }
+
+    private void discardTentativeLane() {
+        tentativeLane = null;
+        isSkipping = false;
+        unconfirmed = new UnconfirmedOutput(program);
+        reviser.clear();
     }
 
     private boolean isStableLaneBlocked(long durationNanos) {
         return !canStepStableLane()
+                && !canConfirm()
                 && !union.isReceivingBacklog()
                 && environment.clock().monotonicNanos() - lastStableAdvanceNanos > durationNanos;
+    }
+
+    private void forkTentativeLane() {
+        long stableFrontier = stableLane.getOutputFrontier();
+        long outputFrom = Math.max(findMinTentativeStart(), findRecentStart());
+        tentativeLane = stableLane.branch(outputFrom);
+        if (backlog == Backlog.PROCESS) {
+            reviser.recordChange(stableFrontier, outputFrom, false);
+            scheduleRevisionCheck();
+        }
+    }
+
+    /** Until the stable lane has passed a failed step, no other lane reads that step's input again. */
+    private long findMinTentativeStart() {
+        return stableLane.getOutputFrontier() >= failedStepEnd
+                ? stableLane.getOutputFrontier()
+                : Timestamps.add(failedStepEnd, program.lookback());
     }
 
     private long getLiveFrom() {
@@ -369,58 +527,24 @@ public final class Fragment {
         return program.extendBackward(liveStart, Math.max(0, INITIAL_HISTORY_NANOS - knownNanos), union.getInput());
     }
 
-    private void stepStableLane() {
-        stepLane(stableLane, union.getStableFrontier(), union.getStableFrontier());
-        onStableAdvance();
+    private long findRevisionLimit() {
+        return Math.min(
+                Objects.requireNonNull(reviser.getRevision()).end(),
+                Objects.requireNonNull(tentativeLane).getOutputFrontier());
     }
 
-    private void stepTentativeLane() {
-        Lane lane = Objects.requireNonNull(tentativeLane);
-        boolean lackedInput = lane.lacksCurrentInput();
-        stepLane(lane, union.getTentativeFrontier(), Timestamps.BEGINNING);
-        reviser.recordStep(lane, environment.clock().monotonicNanos());
-        if (lackedInput && !lane.lacksCurrentInput()) {
-            // The stable lane's wait for the backlog begins now.
-            lastStableAdvanceNanos = environment.clock().monotonicNanos();
-        }
-    }
-
-    private void onStableAdvance() {
-        lastStableAdvanceNanos = environment.clock().monotonicNanos();
-        if (tentativeLane != null && stableLane.getOutputFrontier() >= tentativeLane.getOutputFrontier()) {
-            tentativeLane = null;
-            reviser.clear();
-        }
-    }
-
-    private void forkTentativeLane() {
-        long stableFrontier = stableLane.getOutputFrontier();
-        long outputFrom = Math.max(findMinTentativeStart(), findRecentStart());
-        tentativeLane = stableLane.branch(outputFrom);
-        if (backlog == Backlog.PROCESS) {
-            reviser.recordChange(stableFrontier, outputFrom, false);
-            scheduleRevisionCheck();
-        }
-    }
-
-    private void stepLane(Lane lane, long limit, long stableFrontier) {
-        long from = lane.getOutputFrontier();
-        lane.step(union.getInput(), Math.min(limit, timeline.findSpanEnd(from)), stableFrontier)
-                .ifPresent(bucket -> output.emit(bucket, timeline.findOrigin(from), false));
-    }
-
-    private void stepRevision() {
+    /** Ends the revision if it has reached its limit, and returns whether so. */
+    private boolean finishRevision() {
         Reviser.Revision revision = Objects.requireNonNull(reviser.getRevision());
         Lane lane = revision.lane();
-        long liveEdge = Objects.requireNonNull(tentativeLane).getOutputFrontier();
-        long limit = Math.min(revision.end(), liveEdge);
-        if (lane.getOutputFrontier() < limit) {
-            lane.step(union.getInput(), limit, Timestamps.BEGINNING)
-                    .ifPresent(bucket -> output.emit(bucket, OriginTimeline.NO_ORIGIN, true));
-            reviser.recordStep(lane, environment.clock().monotonicNanos());
-        }
-        if (lane.getOutputFrontier() >= limit) {
-            tentativeLane = lane.getOutputFrontier() == liveEdge ? lane : tentativeLane;
+        boolean isFinished = lane.getOutputFrontier() >= findRevisionLimit();
+        if (isFinished) {
+            if (lane.getOutputFrontier()
+                    == Objects.requireNonNull(tentativeLane).getOutputFrontier()) {
+                // The earlier output proves nothing about the state of this lane.
+                unconfirmed.recordChange(revision.change().from(), lane.getOutputFrontier());
+                tentativeLane = lane;
+            }
             reviser.finishRevision();
             if (revision.isLive()) {
                 pacer.recordLiveRevisionEnd(environment.clock().monotonicNanos());
@@ -431,6 +555,7 @@ public final class Fragment {
             }
         }
         scheduleRevisionCheck();
+        return isFinished;
     }
 
     private void scheduleRevisionCheck() {
@@ -455,9 +580,9 @@ public final class Fragment {
     }
 
     private void startDueRevision() {
-        if (!closed) {
+        if (!closed && !runner.isBusy()) {
             long now = environment.clock().monotonicNanos();
-            if (pacer.allowsRevision(now) && startRevision()) {
+            if (reviser.hasPendingChanges() && pacer.allowsRevision(now) && startRevision()) {
                 pacer.recordStart(now);
             }
             scheduleRevisionCheck();

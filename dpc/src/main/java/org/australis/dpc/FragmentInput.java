@@ -33,6 +33,11 @@ public interface FragmentInput {
         return Timestamps.END;
     }
 
+    /** Returns whether the stable frontier may stand still until the stable lane has read on, which frees stored input. */
+    default boolean isWaitingForReader() {
+        return false;
+    }
+
     /** Returns a time in {@code (from, limit]} up to which there are about {@code maxRowCount} rows or fewer. */
     long findStepEnd(long from, long limit, int maxRowCount);
 

@@ -1,19 +1,27 @@
 package org.australis.dpc;
 
+import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineFactory;
 import org.australis.protocol.feed.MissingInput;
 
 /**
- * What a fragment computes.
+ * What a fragment computes. Its pipelines share mutable state, so they must not run concurrently.
  *
  * @param start the start of the query's input; earlier input is never read
  * @param lookback how far back input can affect output, or {@code Timestamps.END}
  * @param identity names this fragment in output that is tentative only because its stable lane is behind
  * @param stepRowCount about the most input rows of one step
+ * @param outputKeys the columns whose hash selects one of the {@code outputCount} partitions of the consuming stage
  */
 public record FragmentProgram(
-        PipelineFactory factory, long start, long lookback, MissingInput identity, int stepRowCount) {
+        PipelineFactory factory,
+        long start,
+        long lookback,
+        MissingInput identity,
+        int stepRowCount,
+        List<Integer> outputKeys,
+        int outputCount) {
     /** Returns a time up to {@code duration} before {@code outputFrom} whose output the retained input suffices for. */
     public long extendBackward(long outputFrom, long duration, FragmentInput input) {
         long earliest = input.getRetainedFrom() == Timestamps.BEGINNING

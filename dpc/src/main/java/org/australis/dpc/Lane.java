@@ -2,9 +2,8 @@ package org.australis.dpc;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
 import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
 import org.australis.protocol.feed.MissingInput;
@@ -16,24 +15,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a bucket is stable only if it ends at or before the stable frontier, and no input was absent from it or from
  * a step within the lookback. Input that commits after the lane has passed it does not make the state complete.
+ *
+ * <p>While a {@link Step} is unfinished, only the getters of positions and statistics may be called.
  */
 public final class Lane {
-
     private final FragmentProgram program;
-    /** Null until an empty lane needs it. A scan that skips backlog discards many lanes unused. */
+    /** Null until an empty lane needs it. */
     private @Nullable Pipeline pipeline;
 
-    private final AbsenceTracker absences;
-
-    private final long outputFrom;
+    private AbsenceTracker absences;
+    private long outputFrom;
     private long cursor;
-    private long stepEnd;
+    private long stepEnd = Timestamps.BEGINNING;
     private boolean interrupted;
     private boolean lacksCurrentInput;
+    private long stateBytes;
+    private long errorCount;
 
     /** Continues a pipeline that has been advanced to {@code cursor}. */
     public Lane(FragmentProgram program, Pipeline pipeline, long cursor) {
         this(program, pipeline, cursor, cursor);
+        stateBytes = pipeline.estimateStateBytes();
+        errorCount = pipeline.getErrorCount();
     }
 
     private Lane(FragmentProgram program, @Nullable Pipeline pipeline, long cursor, long outputFrom) {
@@ -51,12 +54,23 @@ public final class Lane {
 
     /** Creates a lane that emits from a time at or after this lane's output frontier, by the cheaper of fork and warm-up. */
     Lane branch(long newOutputFrom) {
-        if (program.findWarmUpStart(newOutputFrom) > cursor) {
-            return createEmpty(program, newOutputFrom);
+        Lane branch = createEmpty(program, newOutputFrom);
+        if (branch.cursor <= cursor) {
+            branch = new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
+            branch.absences.addAll(absences);
         }
-        Lane fork = new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
-        fork.absences.addAll(absences);
-        return fork;
+        branch.errorCount = errorCount;
+        return branch;
+    }
+
+    /** Makes the lane emit from a later time on. Its state is discarded if a warm-up from empty state is shorter. */
+    void skipOutputTo(long newOutputFrom) {
+        outputFrom = newOutputFrom;
+        if (program.findWarmUpStart(newOutputFrom) > cursor) {
+            cursor = program.findWarmUpStart(newOutputFrom);
+            pipeline = null;
+            absences = new AbsenceTracker(program.lookback());
+        }
     }
 
     public Pipeline getPipeline() {
@@ -71,26 +85,40 @@ public final class Lane {
         return cursor;
     }
 
-    /** Returns whether a step has thrown, which leaves the pipeline between two boundaries. */
-    public boolean isInterrupted() {
+    /** Returns the start of the next bucket that the lane emits. */
+    public long getOutputFrontier() {
+        return Math.max(cursor, outputFrom);
+    }
+
+    /** Returns the output frontier, or the end of the input of the last step if that is later. */
+    long getReadFrontier() {
+        return Math.max(getOutputFrontier(), stepEnd);
+    }
+
+    /** Returns whether the state is that of the cursor: no warm-up remains, and no step is running or has thrown. */
+    public boolean hasUsableState() {
+        return !interrupted && cursor >= outputFrom;
+    }
+
+    /** Returns whether a step is running, or its operators have thrown. */
+    boolean isInterrupted() {
         return interrupted;
     }
 
-    /** Returns whether an error of a step, or of encoding its output, came from the operators and not from the storage. */
-    public boolean isOwnFailure(RuntimeException error) {
-        return interrupted
-                || (error instanceof AustralisException exception
-                        && exception.code() == AustralisException.Code.LIMIT_EXCEEDED);
+    /** Returns the size of the state after the last step. */
+    public long getStateBytes() {
+        return stateBytes;
     }
 
-    /** Returns the time up to which the last step has read input, also if it has thrown. */
-    long getStepEnd() {
-        return stepEnd;
+    /** Returns how many expression evaluations have failed in the steps that had output. */
+    public long getErrorCount() {
+        return errorCount;
     }
 
     /** Frees the memory of a lane that has failed. It then counts as interrupted. */
     public void discardState() {
         pipeline = null;
+        stateBytes = 0;
         interrupted = true;
     }
 
@@ -99,62 +127,76 @@ public final class Lane {
         return lacksCurrentInput;
     }
 
-    /** Returns whether no absent input affects the state, which is then the stable state once that input is committed. */
-    boolean hasReadAllInput() {
-        return absences.isEmpty() && cursor >= outputFrom;
-    }
-
-    /** Returns the start of the next bucket that the lane emits. */
-    public long getOutputFrontier() {
-        return Math.max(cursor, outputFrom);
-    }
-
     /**
-     * Processes a bounded amount of input before {@code limit}, which is beyond the output frontier.
+     * Reads a bounded amount of input before {@code limit}, which is beyond the output frontier unless a warm-up remains.
      *
      * @param stableFrontier the time up to which this lane's output is stable
-     * @return the output, which is absent during warm-up
      */
-    Optional<Bucket> step(FragmentInput input, long limit, long stableFrontier) {
-        return prepareStep(input, limit, stableFrontier).get();
-    }
-
-    /**
-     * Reads the input of a {@link #step} and returns its computation, which may run on another thread. The lane must not
-     * be used until that has finished.
-     */
-    public Supplier<Optional<Bucket>> prepareStep(FragmentInput input, long limit, long stableFrontier) {
-        long from = cursor;
-        long stepLimit = from < outputFrom ? outputFrom : limit;
+    public Step prepareStep(FragmentInput input, long limit, long stableFrontier) {
+        long stepLimit = cursor < outputFrom ? outputFrom : limit;
         long rowLimit = input.findStepEnd(
-                from, from < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit, program.stepRowCount());
+                cursor,
+                cursor < stableFrontier ? Math.min(stepLimit, stableFrontier) : stepLimit,
+                program.stepRowCount());
         long to = rowLimit > stableFrontier || !absences.isEmpty()
-                ? input.findAbsenceChange(from, absences.findExpiry(from, rowLimit))
+                ? input.findAbsenceChange(cursor, absences.findExpiry(cursor, rowLimit))
                 : rowLimit;
-        List<PortBatch> batches = new ArrayList<>();
-        List<MissingInput> missing = input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
-
-        stepEnd = to;
-        interrupted = true;
-        Pipeline operators = getPipeline();
-        return () -> {
-            batches.replaceAll(batch -> new PortBatch(batch.port(), input.selectRows(batch.rows(), from, to)));
-            Pipeline.Chunk chunk = runOperators(operators, batches, from, to);
-            cursor = chunk.boundary();
-            interrupted = false;
-            List<MissingInput> outputMissing = trackMissing(missing, from, cursor, to <= stableFrontier);
-            return from < outputFrom
-                    ? Optional.empty()
-                    : Optional.of(new Bucket(from, cursor, chunk.rows(), outputMissing));
-        };
+        return new Step(input, to, to <= stableFrontier);
     }
 
-    /** These errors come from the query's expressions, and leave everything outside the pipeline intact. */
-    private static Pipeline.Chunk runOperators(Pipeline operators, List<PortBatch> input, long from, long to) {
-        try {
-            return operators.runStep(input, from, to);
-        } catch (StackOverflowError | LinkageError error) {
-            throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
+    /** Input that has been read. {@link #computeOutput} may run on another thread, and {@link #advanceLane} follows on the loop. */
+    public final class Step {
+        private final FragmentInput input;
+        private final long from = cursor;
+        private final long to;
+        private final boolean isCommitted;
+        private final List<PortBatch> batches = new ArrayList<>();
+        private final List<MissingInput> missing;
+        private final Pipeline operators;
+        private final long previousErrorCount;
+        private long boundary;
+
+        private Step(FragmentInput input, long to, boolean isCommitted) {
+            this.input = input;
+            this.to = to;
+            this.isCommitted = isCommitted;
+            missing = input.read(from, to, (rows, port) -> batches.add(new PortBatch(port, rows)));
+            stepEnd = Math.max(stepEnd, to);
+            interrupted = true;
+            operators = getPipeline();
+            previousErrorCount = operators.getErrorCount();
+        }
+
+        int getRowCount() {
+            int rowCount = 0;
+            for (PortBatch batch : batches) {
+                rowCount += batch.rows().rowCount();
+            }
+            return rowCount;
+        }
+
+        /** Runs the operators, and returns their output, or null during the warm-up. */
+        public @Nullable EncodedBucket computeOutput() {
+            batches.replaceAll(batch -> new PortBatch(batch.port(), input.selectRows(batch.rows(), from, to)));
+            Pipeline.Chunk chunk;
+            try {
+                chunk = operators.runStep(batches, from, to);
+            } catch (StackOverflowError | LinkageError error) {
+                // These come from the query's expressions, and leave everything outside the pipeline intact.
+                throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
+            }
+            boundary = chunk.boundary();
+            List<MissingInput> outputMissing = trackMissing(missing, from, boundary, isCommitted);
+            return from < outputFrom
+                    ? null
+                    : EncodedBucket.encode(new Bucket(from, boundary, chunk.rows(), outputMissing), program);
+        }
+
+        public void advanceLane() {
+            errorCount += from < outputFrom ? 0 : operators.getErrorCount() - previousErrorCount;
+            stateBytes = operators.estimateStateBytes();
+            cursor = boundary;
+            interrupted = false;
         }
     }
 
@@ -170,7 +212,6 @@ public final class Lane {
                 causes.add(entry);
             }
         }
-
         if (causes.isEmpty() && !absent.isEmpty()) {
             return absent;
         }

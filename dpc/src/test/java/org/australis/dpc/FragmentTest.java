@@ -20,9 +20,11 @@ import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
+import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,7 @@ class FragmentTest {
             List.of(new TestChannel("a"), new TestChannel("b"), new TestChannel("c"));
     private final SUnion union = new SUnion(environment, new TestInput(), 2 * SECOND, TimeGrid.FINEST);
     private final List<Emission> emissions = new ArrayList<>();
+    private final Feed feed = new Feed(environment.storage(), "output", 0, environment.capacities());
     private Fragment fragment;
     private long now;
 
@@ -118,17 +121,32 @@ class FragmentTest {
                 0,
                 SECOND,
                 MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0),
-                environment.capacities().stepRowCount());
+                environment.capacities().stepRowCount(),
+                List.of(),
+                1);
         fragment = new Fragment(
                 environment,
+                new StepResources(environment.scheduler()),
                 program,
                 union,
                 Lane.createEmpty(program, 0),
                 Fragment.Backlog.PROCESS,
-                new Fragment.Output() {
+                new FragmentOutput() {
                     @Override
-                    public void emit(Bucket bucket, long originNanos, boolean isRevision) {
-                        emissions.add(new Emission(bucket, world.getTime(), isRevision));
+                    public void emit(EncodedBucket output, long originNanos, boolean isRevision) {
+                        emissions.add(new Emission(output.bucket(), world.getTime(), isRevision));
+                        feed.accept(output.segments().getFirst(), true);
+                    }
+
+                    @Override
+                    public boolean confirm(Span span, long[] digests) {
+                        assertThat(feed.confirm(span, digests[0])).isTrue();
+                        Batch rows = Batch.concatenate(feed.read(span.from(), span.to()).stream()
+                                .map(Segment::decodeRows)
+                                .toList());
+                        emissions.add(new Emission(
+                                new Bucket(span.from(), span.to(), rows, List.of()), world.getTime(), false));
+                        return true;
                     }
 
                     @Override

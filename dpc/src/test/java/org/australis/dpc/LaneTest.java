@@ -53,10 +53,10 @@ class LaneTest {
 
     @Test
     void inputThatCommitsAfterItWasReadAsAbsentKeepsItsWindowTentative() {
-        lane.step(new TickInput(true), 4 * TICK, 0);
+        runStep(new TickInput(true), 4 * TICK, 0);
         List<Bucket> buckets = new ArrayList<>();
         while (lane.getCursor() < 3 * SECOND) {
-            lane.step(new TickInput(false), 3 * SECOND, 3 * SECOND).ifPresent(buckets::add);
+            buckets.add(runStep(new TickInput(false), 3 * SECOND, 3 * SECOND));
         }
         assertThat(buckets.getFirst().rows().getLongs(2)[0]).isEqualTo(6);
         assertThat(buckets.getFirst().missing()).extracting(MissingInput::sites).containsExactly(List.of("x"));
@@ -66,8 +66,14 @@ class LaneTest {
 
     @Test
     void inputThatIsAbsentBelowTheStableFrontierIsNotStable() {
-        assertThat(lane.step(new TickInput(true), SECOND, SECOND).orElseThrow().missing())
-                .containsExactly(SITE);
+        assertThat(runStep(new TickInput(true), SECOND, SECOND).missing()).containsExactly(SITE);
+    }
+
+    private Bucket runStep(FragmentInput input, long limit, long stableFrontier) {
+        Lane.Step step = lane.prepareStep(input, limit, stableFrontier);
+        Bucket bucket = step.computeOutput().bucket();
+        step.advanceLane();
+        return bucket;
     }
 
     private static Lane createLane() {
@@ -87,7 +93,9 @@ class LaneTest {
                 0,
                 SECOND,
                 MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0),
-                1000);
+                1000,
+                List.of(),
+                1);
         return Lane.createEmpty(program, 0);
     }
 }

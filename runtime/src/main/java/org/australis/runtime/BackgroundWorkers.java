@@ -50,7 +50,7 @@ final class BackgroundWorkers implements Executor {
 
     /** The JVM ignores thread priorities on Linux, where {@code nice} applies to the calling thread alone. */
     @SuppressWarnings("restricted") // The launchers enable native access.
-    private static void lowerThreadPriority() {
+    static void lowerThreadPriority() {
         if (!System.getProperty("os.name", "").equals("Linux")) {
             return;
         }

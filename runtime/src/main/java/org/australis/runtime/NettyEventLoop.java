@@ -59,6 +59,7 @@ final class NettyEventLoop implements Scheduler {
     private final StallDetector stallDetector;
     private final ExecutorService offloadPool;
     private final BackgroundWorkers backgroundWorkers;
+    private final StepWorkers stepWorkers;
     private final BackgroundPacer backgroundPacer;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final CompletableFuture<Void> failureNotice = new CompletableFuture<>();
@@ -84,6 +85,7 @@ final class NettyEventLoop implements Scheduler {
         stallDetector = new StallDetector(clock, thread, LOGGER::warn);
         offloadPool = ThreadPools.createPool(name + "-offload", OFFLOAD_THREAD_COUNT);
         backgroundWorkers = new BackgroundWorkers(name + "-backlog", clock);
+        stepWorkers = new StepWorkers(name);
         backgroundPacer = new BackgroundPacer(clock);
     }
 
@@ -200,6 +202,17 @@ final class NettyEventLoop implements Scheduler {
     @Override
     public <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
         return offloadTo(backgroundWorkers, work);
+    }
+
+    @Override
+    public boolean canRunOnLoop(long estimatedNanos) {
+        return estimatedNanos <= COMPUTATION_PHASE_NANOS / 2;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runOnWorker(boolean isBackground, Supplier<T> work) {
+        StepWorkers.Job<T> job = new StepWorkers.Job<>(work);
+        return job.interruptOnCancel(offloadTo(stepWorkers.getExecutor(isBackground), job));
     }
 
     private <T> CompletableFuture<T> offloadTo(Executor executor, Supplier<T> work) {
@@ -368,6 +381,7 @@ final class NettyEventLoop implements Scheduler {
     private void releaseResources() {
         stallDetector.close();
         offloadPool.shutdownNow();
+        stepWorkers.close();
         ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!ioLoop.isTerminated()) {
             ioLoop.runNow();

@@ -12,12 +12,15 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.australis.cluster.ClusterNode;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.dpc.WorkMeter;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.runtime.LoopStatistics;
 import org.australis.runtime.ProcessEnvironment;
@@ -43,6 +46,10 @@ final class NodeMetrics {
         List<MetricSnapshot> metrics = new ArrayList<>(collectProcessMetrics());
         metrics.addAll(
                 collectFragmentMetrics(process.compute(this::listReplicas).join()));
+        List<WorkMeter.Total> totals = process.compute(node::listWorkTotals).join();
+        metrics.add(createWorkCounter("australis_steps", "Steps of lanes.", totals, WorkMeter.Total::stepCount));
+        metrics.add(
+                createWorkCounter("australis_step_rows", "Input rows of steps.", totals, WorkMeter.Total::rowCount));
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
             PrometheusTextFormatWriter.create().write(text, new MetricSnapshots(metrics));
@@ -126,6 +133,20 @@ final class NodeMetrics {
         replicas.forEach(
                 replica -> gauge.dataPoint(createPoint(replica.labels(), value.applyAsDouble(replica.status()))));
         return gauge.build();
+    }
+
+    private static MetricSnapshot createWorkCounter(
+            String name, String help, List<WorkMeter.Total> totals, ToLongFunction<WorkMeter.Total> value) {
+        CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+        totals.forEach(total -> counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                .labels(Labels.of(
+                        "fragment",
+                        total.isScan() ? "scan" : "stage",
+                        "purpose",
+                        total.purpose().name().toLowerCase(Locale.ROOT)))
+                .value((double) value.applyAsLong(total))
+                .build()));
+        return counter.build();
     }
 
     private static double toEpochSeconds(long timestamp) {

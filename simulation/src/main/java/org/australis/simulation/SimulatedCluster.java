@@ -83,6 +83,11 @@ public final class SimulatedCluster {
         return catalogChecker;
     }
 
+    /** Returns the latest run of a node. */
+    public ClusterNode getNode(String name) {
+        return Objects.requireNonNull(nodes.get(name));
+    }
+
     public AdminClient getAdmin() {
         return admin;
     }

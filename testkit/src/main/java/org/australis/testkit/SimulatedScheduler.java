@@ -15,6 +15,9 @@ final class SimulatedScheduler implements Scheduler {
     private static final long MAX_BACKGROUND_TASK_NANOS = 200 * Timestamps.MICROSECOND;
     private static final long MAX_OFFLOAD_NANOS = 20 * Timestamps.MILLISECOND;
 
+    private static final long MAX_WORKER_NANOS = 2 * Timestamps.MILLISECOND;
+    private static final int WORKER_STEP_PERIOD = 4;
+
     private record BackgroundTask(long order, long sequence, Runnable action) {}
 
     private final String processName;
@@ -61,6 +64,17 @@ final class SimulatedScheduler implements Scheduler {
     @Override
     public <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
         return offload(work, MAX_OFFLOAD_NANOS * workerSlowdown);
+    }
+
+    /** Steps take no virtual time, so the estimate means little, and a random share of them goes to a worker. */
+    @Override
+    public boolean canRunOnLoop(long estimatedNanos) {
+        return random.nextInt(WORKER_STEP_PERIOD) != 0;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> runOnWorker(boolean isBackground, Supplier<T> work) {
+        return offload(work, MAX_WORKER_NANOS);
     }
 
     private <T> CompletableFuture<T> offload(Supplier<T> work, long maxNanos) {

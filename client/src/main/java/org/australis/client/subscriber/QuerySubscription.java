@@ -212,6 +212,11 @@ public final class QuerySubscription {
         }
 
         @Override
+        public void onConfirmation() {
+            deliverEvents();
+        }
+
+        @Override
         public void onStorageFailure(RuntimeException error) {
             fail(new AustralisException(
                     AustralisException.Code.INTERNAL,

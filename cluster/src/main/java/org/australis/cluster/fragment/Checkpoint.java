@@ -11,11 +11,14 @@ import org.australis.dpc.Lane;
  * @param cursor the boundary to which the pipeline has been advanced
  * @param digest the {@link OutputDigest} of all output before {@code cursor}
  * @param retainedFrom for each output, the start of the log that belongs to this checkpoint
+ * @param state empty if the query is dropped or has reached its replacement, so that nothing may be computed after {@code cursor}
  */
 record Checkpoint(long cursor, long digest, List<Long> retainedFrom, byte[] state) {
-    static Checkpoint capture(Lane lane, OutputDigest digest, List<Long> retainedFrom) {
+    static Checkpoint capture(Lane lane, boolean isFinished, OutputDigest digest, List<Long> retainedFrom) {
         WireWriter state = new WireWriter();
-        lane.getPipeline().writeCheckpoint(state);
+        if (!isFinished) {
+            lane.getPipeline().writeCheckpoint(state);
+        }
         return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toByteArray());
     }
 

@@ -33,7 +33,7 @@ final class DeployedQuery {
 
     private final Catalog catalog;
     private final Capacities capacities;
-    private final Map<QueryPlan.StageInput, PipelineFactory> factories = new HashMap<>();
+
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private QueryEntry entry;
     private QueryFailures failures;
@@ -156,23 +156,16 @@ final class DeployedQuery {
         return MissingInput.ofFragment(cause, entry.name(), stage, partition, entry.start());
     }
 
+    /** Returns a program that shares no mutable state with any other, so that it can run on any thread. */
     FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
-        return new FragmentProgram(
-                factories.computeIfAbsent(step, this::createFactory),
-                entry.computeInputStart(step),
-                getStep(step).lookback(),
-                identity,
-                capacities.stepRowCount());
-    }
-
-    /** Returns a program that shares no mutable state with any other, for use on another thread. */
-    FragmentProgram compileUnshared(QueryPlan.StageInput step, MissingInput identity) {
         return new FragmentProgram(
                 createFactory(step),
                 entry.computeInputStart(step),
                 getStep(step).lookback(),
                 identity,
-                capacities.stepRowCount());
+                capacities.stepRowCount(),
+                getStep(step).outputKeys(),
+                countOutputs(step));
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {

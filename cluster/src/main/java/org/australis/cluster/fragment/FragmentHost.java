@@ -21,6 +21,8 @@ import org.australis.cluster.placement.MeasuredLoad;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
+import org.australis.dpc.StepResources;
+import org.australis.dpc.WorkMeter;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
@@ -38,6 +40,7 @@ public final class FragmentHost {
 
     private final Endpoint endpoint;
     private final Catalog catalog;
+    private final StepResources resources;
     private final ScanHost scans;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final IngestFloors ingestFloors;
@@ -56,7 +59,8 @@ public final class FragmentHost {
         this.catalog = catalog;
         failures = new FailureRecorder(endpoint.name(), catalog);
         redoExchange = new RedoExchange(endpoint, replicas);
-        scans = new ScanHost(endpoint, partitions);
+        resources = new StepResources(endpoint.scheduler());
+        scans = new ScanHost(endpoint, resources, partitions);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
 
@@ -93,6 +97,10 @@ public final class FragmentHost {
                 .filter(replica -> !replica.isClosed())
                 .map(StageReplica::getStatus)
                 .toList();
+    }
+
+    public List<WorkMeter.Total> listWorkTotals() {
+        return resources.meter().listTotals();
     }
 
     @Nullable
@@ -207,7 +215,12 @@ public final class FragmentHost {
         if (assignedFragments.contains(id) && findReplica(id) == null) {
             try {
                 StageReplica replica = new StageReplica(
-                        endpoint, failures, consumerCheckpoints, Objects.requireNonNull(queries.get(id.queryId())), id);
+                        endpoint,
+                        resources,
+                        failures,
+                        consumerCheckpoints,
+                        Objects.requireNonNull(queries.get(id.queryId())),
+                        id);
                 replicas.put(id, replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);

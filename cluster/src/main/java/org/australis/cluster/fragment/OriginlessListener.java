@@ -14,6 +14,11 @@ record OriginlessListener(FeedReceiver.Listener target) implements FeedReceiver.
     }
 
     @Override
+    public void onConfirmation() {
+        target.onConfirmation();
+    }
+
+    @Override
     public void onStorageFailure(RuntimeException error) {
         target.onStorageFailure(error);
     }

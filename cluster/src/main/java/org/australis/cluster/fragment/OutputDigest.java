@@ -49,6 +49,11 @@ final class OutputDigest {
         }
     }
 
+    /** Adds stable output whose rows are not at hand, and which therefore has no mark. */
+    void addDigest(long rowDigest) {
+        digest += rowDigest;
+    }
+
     @Nullable
     Mark findLastMark() {
         return marks.peekLast();

@@ -56,7 +56,20 @@ final class ReplicaUpload implements SessionHandler {
             session.close();
             return;
         }
-        Checkpoint checkpoint = replica.captureStateAheadOf(request.cursor(), request.needsCheckpointAhead());
+        if (!replica.hasStateAheadOf(request.cursor(), request.needsCheckpointAhead())) {
+            sendState(session, replica, request, null);
+            return;
+        }
+        replica.captureState(checkpoint -> {
+            if (checkpoint == null) {
+                session.close();
+            } else {
+                sendState(session, replica, request, checkpoint);
+            }
+        });
+    }
+
+    private void sendState(Session session, StageReplica replica, Request request, @Nullable Checkpoint checkpoint) {
         ArrayDeque<BacklogSender.Cursor> cursors = new ArrayDeque<>();
         cursors.add(openCheckpointCursor(checkpoint == null ? new byte[0] : checkpoint.encode()));
         for (int output = 0;

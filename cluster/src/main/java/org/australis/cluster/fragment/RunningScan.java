@@ -6,16 +6,18 @@ import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dpc.Bucket;
+import org.australis.dpc.EncodedBucket;
 import org.australis.dpc.Fragment;
 import org.australis.dpc.FragmentInput;
+import org.australis.dpc.FragmentOutput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
+import org.australis.dpc.StepResources;
+import org.australis.dpc.WorkMeter;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.exchange.LiveBroadcaster;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.Segment;
 import org.australis.protocol.session.Session;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,13 +26,14 @@ import org.slf4j.LoggerFactory;
  * One query's scan on one ingest member. It has no log and no checkpoint: its lanes follow the live edge, and each
  * fetch recomputes its span from the ingest log.
  */
-final class RunningScan implements FeedProvider, Fragment.Output {
+final class RunningScan implements FeedProvider, FragmentOutput {
     private static final Logger LOG = LoggerFactory.getLogger(RunningScan.class);
 
     /** The consumers that fail over after the first may be this far behind it. */
     private static final long CONSUMER_SKEW_NANOS = 500 * Timestamps.MILLISECOND;
 
     private final Scheduler scheduler;
+    private final WorkMeter meter;
     private final RecomputationQueue recomputations;
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
@@ -47,12 +50,14 @@ final class RunningScan implements FeedProvider, Fragment.Output {
     /** Creates a scan whose live output begins no earlier than is needed by a consumer at {@code consumerFrontier}. */
     RunningScan(
             Endpoint endpoint,
+            StepResources resources,
             RecomputationQueue recomputations,
             DeployedQuery query,
             int scan,
             ScanInput input,
             long consumerFrontier) {
         scheduler = endpoint.scheduler();
+        meter = resources.meter();
         this.recomputations = recomputations;
         this.query = query;
         this.input = input;
@@ -71,6 +76,7 @@ final class RunningScan implements FeedProvider, Fragment.Output {
         }
         fragment = new Fragment(
                 endpoint.environment(),
+                resources,
                 program,
                 input.getUnion(),
                 Lane.createEmpty(program, outputFrom),
@@ -140,24 +146,24 @@ final class RunningScan implements FeedProvider, Fragment.Output {
 
     @Override
     public Transfer createTransfer(Session session, int output, Span span) {
-        List<Integer> keys = query.getStep(step).outputKeys();
-        int outputCount = broadcasters.size();
+
         return new ScanRecomputation(
-                this,
-                scheduler,
-                recomputations,
-                session,
-                query.compileUnshared(step, program.identity()),
-                bucket -> bucket.toSegments(keys, outputCount).get(output),
-                span);
+                this, scheduler, meter, recomputations, session, query.compile(step, program.identity()), output, span);
     }
 
     @Override
-    public void emit(Bucket bucket, long originNanos, boolean isRevision) {
-        List<Segment> segments = bucket.toSegments(query.getStep(step).outputKeys(), broadcasters.size());
-        for (int output = 0; output < segments.size(); output++) {
-            broadcasters.get(output).publish(segments.get(output), originNanos, isRevision);
+    public void emit(EncodedBucket bucket, long originNanos, boolean isRevision) {
+        for (int output = 0; output < broadcasters.size(); output++) {
+            broadcasters.get(output).publish(bucket.segments().get(output), originNanos, isRevision);
         }
+    }
+
+    @Override
+    public boolean confirm(Span span, long[] digests) {
+        for (int output = 0; output < broadcasters.size(); output++) {
+            broadcasters.get(output).publishConfirmation(span, digests[output]);
+        }
+        return true;
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.dpc.StepResources;
 import org.australis.engine.plan.OutputGrid;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.FeedId;
@@ -39,6 +40,7 @@ final class ScanHost {
     private record ScanKey(long queryId, int scan, String region, long membershipVersion, boolean outdated) {}
 
     private final Endpoint endpoint;
+    private final StepResources resources;
     private final LocalPartitions partitions;
     private final RecomputationQueue recomputations;
     private final Map<ScanInput.Key, ScanInput> inputs = new LinkedHashMap<>();
@@ -46,7 +48,8 @@ final class ScanHost {
     private final Map<ScanKey, Long> lastUseNanos = new HashMap<>();
     private long nextSweepNanos;
 
-    ScanHost(Endpoint endpoint, LocalPartitions partitions) {
+    ScanHost(Endpoint endpoint, StepResources resources, LocalPartitions partitions) {
+        this.resources = resources;
         this.endpoint = endpoint;
         this.partitions = partitions;
         recomputations = new RecomputationQueue(
@@ -70,6 +73,7 @@ final class ScanHost {
         if (scan == null || scan.isClosed()) {
             scan = new RunningScan(
                     endpoint,
+                    resources,
                     recomputations,
                     query,
                     feed.scan(),

@@ -70,7 +70,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     private List<MissingInput> stalledOn = List.of();
     private long lastResponseNanos;
     /** When the newest input of an active stream was sent, or when backlog last arrived. */
-    private long lastInputNanos;
+    private long lastInputNanos = Long.MIN_VALUE / 2;
 
     private long nextDescriptionNanos;
 
@@ -83,7 +83,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
         clock = environment.clock();
         lastResponseNanos = clock.monotonicNanos();
-        lastInputNanos = lastResponseNanos;
+
         channels = key.streamIndexes().stream()
                 .mapToObj(index -> new StreamChannel(view.getStreams().get(index)))
                 .toList();

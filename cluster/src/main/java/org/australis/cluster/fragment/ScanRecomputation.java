@@ -1,19 +1,16 @@
 package org.australis.cluster.fragment;
 
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dpc.Bucket;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
+import org.australis.dpc.WorkMeter;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.OriginTimeline;
-import org.australis.protocol.feed.Segment;
 import org.australis.protocol.session.Session;
 
 /** Answers one fetch from a scan by running its operators over the ingest log again. */
@@ -21,10 +18,11 @@ final class ScanRecomputation implements FeedProvider.Transfer {
 
     private final RunningScan scan;
     private final Scheduler scheduler;
+    private final WorkMeter meter;
     private final RecomputationQueue queue;
     private final Session session;
     private final FragmentProgram program;
-    private final Function<Bucket, Segment> encoder;
+    private final int output;
     private final Lane lane;
     private long end;
     private boolean busy;
@@ -35,22 +33,24 @@ final class ScanRecomputation implements FeedProvider.Transfer {
      * Creates a recomputation.
      *
      * @param program one that no other lane uses, because it runs on another thread
-     * @param encoder must be safe to call on another thread
+     * @param output the partition of the consuming stage
      */
     ScanRecomputation(
             RunningScan scan,
             Scheduler scheduler,
+            WorkMeter meter,
             RecomputationQueue queue,
             Session session,
             FragmentProgram program,
-            Function<Bucket, Segment> encoder,
+            int output,
             Span span) {
         this.scan = scan;
         this.scheduler = scheduler;
+        this.meter = meter;
         this.queue = queue;
         this.session = session;
         this.program = program;
-        this.encoder = encoder;
+        this.output = output;
         lane = Lane.createEmpty(program, Math.max(span.from(), program.start()));
         end = span.to();
     }
@@ -101,10 +101,13 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         long stepLimit = limit == Timestamps.END ? end : limit;
         long stableFrontier = getInput().getUnion().getStableFrontier();
         boolean isStableStep = isStable && lane.getCursor() < stableFrontier;
-        Supplier<Optional<Bucket>> step = lane.prepareStep(input, stepLimit, stableFrontier);
+        Lane.Step step = lane.prepareStep(input, stepLimit, stableFrontier);
+        meter.recordStep(true, WorkMeter.Purpose.RECOMPUTATION, step);
         Futures.addCallbacks(
-                scheduler.offloadInBackground(() -> step.get().map(encoder)),
+                scheduler.offloadInBackground(() -> Optional.ofNullable(step.computeOutput())
+                        .map(bucket -> bucket.segments().get(output))),
                 segment -> {
+                    step.advanceLane();
                     endListener.run();
                     segment.ifPresent(rows -> {
                         isStable &= rows.isStable();

@@ -260,6 +260,11 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     @Override
+    public boolean isWaitingForReader() {
+        return channels.stream().anyMatch(channel -> !channel.getFeed().hasSpaceForBacklog());
+    }
+
+    @Override
     public long findStepEnd(long from, long limit, int maxRowCount) {
         long end = limit;
         for (InputChannel channel : channels) {
@@ -288,6 +293,11 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
         changedSpans.forEach(span -> union.recordChange(span, isLive));
         union.recordBoundary(segment.from(), segment.to(), originNanos);
+    }
+
+    @Override
+    public void onConfirmation() {
+        union.scheduleRefresh();
     }
 
     @Override

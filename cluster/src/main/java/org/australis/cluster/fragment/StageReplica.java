@@ -2,9 +2,11 @@ package org.australis.cluster.fragment;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.australis.cluster.ingest.RetentionClock;
 import org.australis.cluster.metadata.FailureEntry;
 import org.australis.core.AustralisException;
@@ -12,9 +14,12 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.dpc.Bucket;
+import org.australis.dpc.EncodedBucket;
 import org.australis.dpc.Fragment;
+import org.australis.dpc.FragmentOutput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
+import org.australis.dpc.StepResources;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
@@ -33,18 +38,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One replica of a stage's fragment, from its recovery until it is closed. A disk fault replaces it with a new one. */
-final class StageReplica implements FeedProvider, Fragment.Output {
+final class StageReplica implements FeedProvider, FragmentOutput {
     private static final Logger LOG = LoggerFactory.getLogger(StageReplica.class);
     private static final long CHECKPOINT_PERIOD_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final RetentionClock retentionClock = new RetentionClock();
+    private final StepResources resources;
     private final FailureRecorder failures;
     private final ConsumerCheckpoints consumerCheckpoints;
     private final DeployedQuery query;
     private final FragmentId id;
     private final QueryPlan.StageInput step;
-    private final FragmentProgram program;
+
     private final ReplicaStore store;
 
     private final OutputDigest digest;
@@ -52,7 +58,10 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private final OutputRepairer repairer;
     private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
     private final CorrectionEstimator correction = new CorrectionEstimator();
-    private Lane stableLane;
+    private FragmentProgram program;
+    /** The stable lane while there is no fragment. */
+    private Lane idleLane;
+
     private @Nullable StageInputs inputs;
     private @Nullable BacklogController backlog;
     private @Nullable Fragment fragment;
@@ -61,15 +70,18 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private long nextCheckpointNanos;
     private boolean savingCheckpoint;
     private String failure = "";
+    private boolean isFinished;
     private boolean closed;
 
     StageReplica(
             Endpoint endpoint,
+            StepResources resources,
             FailureRecorder failures,
             ConsumerCheckpoints consumerCheckpoints,
             DeployedQuery query,
             FragmentId id) {
         this.endpoint = endpoint;
+        this.resources = resources;
         this.failures = failures;
         this.consumerCheckpoints = consumerCheckpoints;
         this.query = query;
@@ -83,9 +95,9 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 endpoint.capacities());
         Checkpoint checkpoint = recovered.checkpoint();
         store = recovered.store();
-        stableLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
+        idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
         digest = new OutputDigest(checkpoint == null ? 0 : checkpoint.digest());
-        checkpointTime = stableLane.getCursor();
+        checkpointTime = idleLane.getCursor();
         nextCheckpointNanos =
                 endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
@@ -105,6 +117,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         }
         if (query.getEntry().dropped()) {
             stop(describeDrop(), true);
+            finishComputing();
             return;
         }
         FailureEntry recorded = failures.findFailure(query, id);
@@ -121,16 +134,20 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         if (stopAtSpanEnd()) {
             return;
         }
-        if (inputs == null || inputs.isOutdated()) {
+        if (fragment != null
+                && fragment.isStepRunning()
+                && Objects.requireNonNull(inputs).isOutdated()) {
+            fragment.runWithStableState(this::applyCatalog);
+        } else if (inputs == null || inputs.isOutdated()) {
             closeInputs();
-            StageInputs newInputs = new StageInputs(endpoint, query, id, stableLane.getCursor(), this::onFailure);
+            StageInputs newInputs = new StageInputs(endpoint, query, id, idleLane.getCursor(), this::onFailure);
             newInputs.reportCheckpoint(checkpointTime);
             inputs = newInputs;
             backlog = new BacklogController(
                     endpoint, query, id, newInputs, endpoint.capacities().spoolQuotaBytes());
             startFragment(newInputs);
         }
-        inputs.updateReplicas();
+        Objects.requireNonNull(inputs).updateReplicas();
     }
 
     void poll() {
@@ -151,47 +168,57 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         repairer.poll();
         recovery.poll(
                 this,
-                stableLane.getCursor(),
+                getStableFrontier(),
                 inputs != null && inputs.isTrimmed(),
                 backlog == null ? null : backlog.findCopySource());
         if (!savingCheckpoint
-                && stableLane.getCursor() > checkpointTime
-                && isStateUsable()
+                && getStableFrontier() > checkpointTime
                 && endpoint.monotonicNanos() >= nextCheckpointNanos) {
-            saveCheckpoint();
+            savingCheckpoint = true;
+            runWithStableState(this::saveCheckpoint);
         }
     }
 
     /** Continues from a peer's state, which the output logs must reach, unless the stable lane has passed it. */
     void adoptState(Checkpoint copy) {
-        if (copy.cursor() <= stableLane.getCursor()) {
+        if (copy.cursor() <= getStableFrontier()) {
             return;
         }
         LOG.info("Copied the state of {} from a peer", getName());
-        stableLane = restoreLane(copy);
+        // An abandoned step may still use the old program.
+        program = query.compile(step, program.identity());
+        idleLane = restoreLane(copy);
         digest.skipTo(copy.digest());
         nextCheckpointNanos = 0;
         broadcasters.forEach(broadcaster -> broadcaster.announceStableFrontier(copy.cursor()));
         if (fragment != null && inputs != null && backlog != null) {
             fragment.close();
-            backlog.skipTo(copy.cursor());
-            startFragment(inputs);
+            fragment = null;
+            if (!isFinished) {
+                backlog.skipTo(copy.cursor());
+                startFragment(inputs);
+            }
         }
     }
 
-    /** Returns the current state if the stable lane, or else its checkpoint, is beyond {@code peerCursor}; otherwise null. */
-    @Nullable
-    Checkpoint captureStateAheadOf(long peerCursor, boolean needsCheckpointAhead) {
-        boolean isAhead =
-                (needsCheckpointAhead ? checkpointTime : stableLane.getCursor()) > peerCursor && isStateUsable();
-        return isAhead
-                ? Checkpoint.capture(
-                        stableLane,
-                        digest,
-                        store.getOutputs().stream()
-                                .map(output -> Math.min(output.getRetainedFrom(), stableLane.getCursor()))
-                                .toList())
-                : null;
+    /** Returns whether the stable frontier, or else the checkpoint, is beyond {@code peerCursor}, and the state is not lost. */
+    boolean hasStateAheadOf(long peerCursor, boolean needsCheckpointAhead) {
+        return (needsCheckpointAhead ? checkpointTime : getStableFrontier()) > peerCursor
+                && (fragment != null || isStateUsable());
+    }
+
+    /** Passes the state at the stable frontier to {@code consumer}, or null if the replica stops or restarts first. */
+    void captureState(Consumer<@Nullable Checkpoint> consumer) {
+        runWithStableState(() -> consumer.accept(
+                isStateUsable()
+                        ? Checkpoint.capture(
+                                getStableLane(),
+                                isFinished,
+                                digest,
+                                store.getOutputs().stream()
+                                        .map(output -> Math.min(output.getRetainedFrom(), getStableFrontier()))
+                                        .toList())
+                        : null));
     }
 
     ClusterStatus.FragmentStatus getStatus() {
@@ -208,8 +235,8 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 output.getLiveFrontier(),
                 checkpointTime,
                 stalledOn.isEmpty() ? output.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
-                stableLane.getPipeline().estimateStateBytes(),
-                stableLane.getPipeline().getErrorCount(),
+                getStableLane().getStateBytes(),
+                getStableLane().getErrorCount(),
                 isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure,
                 state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
@@ -225,7 +252,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     }
 
     long estimateStateBytes() {
-        return closed ? 0 : stableLane.getPipeline().estimateStateBytes();
+        return closed ? 0 : getStableLane().getStateBytes();
     }
 
     void scrubOutput() {
@@ -278,13 +305,14 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     }
 
     @Override
-    public void emit(Bucket bucket, long originNanos, boolean isRevision) {
-        if (bucket.missing().isEmpty()) {
+    public void emit(EncodedBucket encoded, long originNanos, boolean isRevision) {
+        Bucket bucket = encoded.bucket();
+        if (bucket.isStable()) {
             digest.addBucket(bucket);
         }
         boolean supersedes =
                 isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from());
-        List<Segment> segments = bucket.toSegments(query.getStep(step).outputKeys(), broadcasters.size());
+        List<Segment> segments = encoded.segments();
         for (int index = 0; index < segments.size(); index++) {
             Feed output = store.getOutputs().get(index);
             Segment segment = segments.get(index);
@@ -295,9 +323,21 @@ final class StageReplica implements FeedProvider, Fragment.Output {
                 }
             }
         }
-        if (bucket.missing().isEmpty() && inputs != null) {
+        if (bucket.isStable() && inputs != null) {
             inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
         }
+    }
+
+    @Override
+    public boolean confirm(Span span, long[] digests) {
+        for (int index = 0; index < digests.length; index++) {
+            if (!store.getOutputs().get(index).confirm(span, digests[index])) {
+                return false;
+            }
+            broadcasters.get(index).publishConfirmation(span, digests[index]);
+        }
+        digest.addDigest(Arrays.stream(digests).sum());
+        return true;
     }
 
     @Override
@@ -308,7 +348,7 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         if (FragmentFailures.isPermanent(error)) {
             fail(FailureEntry.Cause.ERROR, FragmentFailures.report(getName(), error), Timestamps.BEGINNING);
             if (FragmentFailures.isOverQuota(error)) {
-                stableLane.discardState();
+                idleLane.discardState();
             }
             return;
         }
@@ -328,20 +368,47 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     /** After a failure, the pipeline may be in the middle of a step, or its last output may not have been logged. */
     private boolean isStateUsable() {
         return !closed
-                && !stableLane.isInterrupted()
-                && store.getOutputs().stream().allMatch(output -> output.getStableFrontier() >= stableLane.getCursor());
+                && (fragment == null || !fragment.isStepRunning())
+                && getStableLane().hasUsableState()
+                && store.getOutputs().stream().allMatch(output -> output.getStableFrontier() >= getStableFrontier());
+    }
+
+    private Lane getStableLane() {
+        return fragment == null ? idleLane : fragment.getStableLane();
+    }
+
+    private long getStableFrontier() {
+        return getStableLane().getOutputFrontier();
+    }
+
+    /** {@code task} must check {@link #isStateUsable}. */
+    private void runWithStableState(Runnable task) {
+        if (fragment == null) {
+            task.run();
+        } else {
+            fragment.runWithStableState(task);
+        }
     }
 
     /** Stops computing if this version of the query is replaced and has produced all of its output. Returns whether so. */
     private boolean stopAtSpanEnd() {
         long end = query.getEntry().span().to();
-        if (end == Timestamps.END || stableLane.getCursor() < end) {
+        if (!isFinished && (end == Timestamps.END || getStableFrontier() < end)) {
             return false;
         }
-        closeInputs();
-        setStalledOn(List.of());
-        nextCheckpointNanos = 0;
+        finishComputing();
+        setStalledOn(getStableFrontier() < end ? describeOwnAbsence() : List.of());
         return true;
+    }
+
+    /** No input follows, so the last checkpoint needs only the end of the output. */
+    private void finishComputing() {
+        closeInputs();
+        nextCheckpointNanos = 0;
+        if (!isFinished) {
+            isFinished = true;
+            idleLane = new Lane(program, program.factory().create(), idleLane.getOutputFrontier());
+        }
     }
 
     /** A stage records its own failure, so it is only passed on. A scan has no replicas, so its consumer fails for it. */
@@ -354,7 +421,8 @@ final class StageReplica implements FeedProvider, Fragment.Output {
         } else if (recovery.hasNoPeerWithLaterState() && source.isTrimmedEverywhere()) {
             fail(
                     FailureEntry.Cause.STATE_LOST,
-                    getName() + " has no state after " + Timestamps.format(stableLane.getCursor())
+                    getName() + " has no state after "
+                            + Timestamps.format(getStableLane().getCursor())
                             + ", and its input from that time is trimmed",
                     source.findIngestRetainedFrom());
         }
@@ -389,22 +457,34 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     }
 
     private Lane restoreLane(Checkpoint checkpoint) {
-        return new Lane(program, program.factory().restore(new WireReader(checkpoint.state())), checkpoint.cursor());
+        // The node's copy of the catalog may not show yet that the query has ended.
+        isFinished |= checkpoint.state().length == 0;
+        return new Lane(
+                program,
+                isFinished ? program.factory().create() : program.factory().restore(new WireReader(checkpoint.state())),
+                checkpoint.cursor());
     }
 
     private void startFragment(StageInputs source) {
         fragment = new Fragment(
-                endpoint.environment(), program, source.getUnion(), stableLane, Fragment.Backlog.PROCESS, this);
+                endpoint.environment(),
+                resources,
+                program,
+                source.getUnion(),
+                idleLane,
+                Fragment.Backlog.PROCESS,
+                this);
         fragment.start();
     }
 
     private void controlBacklog() {
         if (fragment != null && inputs != null && backlog != null) {
             long liveFrontier = getOutputs().getFirst().getLiveFrontier();
-            correction.recordFrontiers(endpoint.monotonicNanos(), stableLane.getCursor(), liveFrontier);
+            correction.recordFrontiers(endpoint.monotonicNanos(), getStableFrontier(), liveFrontier);
             try {
-                backlog.update(stableLane.getCursor(), liveFrontier, !stalledOn.isEmpty());
+                backlog.update(getStableFrontier(), liveFrontier, !stalledOn.isEmpty());
                 inputs.trim(fragment.getOldestCursor());
+                fragment.poll();
             } catch (UncheckedIOException | AustralisException exception) {
                 onFailure(exception);
             }
@@ -414,6 +494,10 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     private void closeInputs() {
         backlog = null;
         if (fragment != null) {
+            idleLane = fragment.getStableLane();
+            if (fragment.isStepRunning()) {
+                idleLane.discardState();
+            }
             fragment.close();
             fragment = null;
         }
@@ -424,16 +508,19 @@ final class StageReplica implements FeedProvider, Fragment.Output {
     }
 
     private void saveCheckpoint() {
-        long cursor = stableLane.getCursor();
+        if (!isStateUsable()) {
+            savingCheckpoint = false;
+            return;
+        }
+        long cursor = getStableFrontier();
         List<Long> retainedFrom = new ArrayList<>();
         for (Feed output : store.getOutputs()) {
             retainedFrom.add(
                     Math.max(output.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
         }
-        savingCheckpoint = true;
         try {
             Futures.addCallbacks(
-                    store.save(Checkpoint.capture(stableLane, digest, retainedFrom)),
+                    store.save(Checkpoint.capture(getStableLane(), isFinished, digest, retainedFrom)),
                     _ -> onCheckpointSaved(cursor),
                     this::onFailure);
         } catch (UncheckedIOException exception) {

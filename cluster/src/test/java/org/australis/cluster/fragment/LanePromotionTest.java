@@ -5,6 +5,7 @@ import static org.australis.cluster.fragment.ScanFixture.TICK;
 import static org.australis.cluster.fragment.ScanFixture.createSegment;
 
 import java.util.BitSet;
+import java.util.List;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.core.time.Timestamps;
@@ -123,12 +124,12 @@ class LanePromotionTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void emittedTentativePaneIsLeftToRecomputation(int committedRowsPerTick) {
+    void emittedTentativePaneIsConfirmedOnlyIfItsRowsCommit(int committedRowsPerTick) {
         promoteLaneAt(203);
         assertThat(scan.listCounts(1, false)).containsExactly(100L);
         commitBacklog(198, 203, committedRowsPerTick);
         assertStableCount(203, 97 + 3L * committedRowsPerTick);
-        assertThat(scan.listCounts(1, true)).isEmpty();
+        assertThat(scan.listCounts(1, true)).isEqualTo(committedRowsPerTick == 1 ? List.of(100L) : List.of());
     }
 
     /** Promotes a lane that has read up to {@code endTick}. Its last 5 ticks are only offered. */

@@ -1,5 +1,6 @@
 package org.australis.cluster.fragment;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.ArrayList;
@@ -16,17 +17,22 @@ import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.RowHash;
 import org.australis.core.io.Environment;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.Bucket;
+import org.australis.dpc.EncodedBucket;
 import org.australis.dpc.Fragment;
+import org.australis.dpc.FragmentOutput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
+import org.australis.dpc.StepResources;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
@@ -34,7 +40,7 @@ import org.australis.engine.plan.PlanNode;
 import org.australis.testkit.SimulatedWorld;
 
 /** A scan that counts the rows of a {@link PartitionStore} per pane of 100 ticks, and restarts when the store resets it. */
-final class ScanFixture implements Fragment.Output {
+final class ScanFixture implements FragmentOutput {
     static final long TICK = SECOND / 10;
     static final long PANE = 100 * TICK;
 
@@ -55,7 +61,9 @@ final class ScanFixture implements Fragment.Output {
     final PartitionStore store = new PartitionStore(
             environment, "copy", new TableDefinition("events", SCHEMA, false, 0, -1, -1, Map.of()), 64 << 10);
     private final List<Bucket> buckets = new ArrayList<>();
+    private final List<Bucket> newestOutput = new ArrayList<>();
     private final long lookback;
+    private boolean hasConfirmed;
     private ScanInput input;
     private Fragment fragment;
 
@@ -95,9 +103,11 @@ final class ScanFixture implements Fragment.Output {
         return environment.clock().monotonicNanos();
     }
 
-    /** Only promotion gives the stable lane a cursor beyond the committed input. */
+    /** Returns whether output has become stable without being computed again, while its lane is beyond the committed input. */
     boolean hasPromotedLane() {
-        return fragment.getOldestCursor() > input.getUnion().getStableFrontier();
+        return hasConfirmed
+                && buckets.stream()
+                        .anyMatch(bucket -> bucket.to() > input.getUnion().getStableFrontier());
     }
 
     /** Returns every stable or every tentative count that was emitted for a pane. */
@@ -111,8 +121,21 @@ final class ScanFixture implements Fragment.Output {
     }
 
     @Override
-    public void emit(Bucket bucket, long originNanos, boolean isRevision) {
-        buckets.add(bucket);
+    public void emit(EncodedBucket output, long originNanos, boolean isRevision) {
+        buckets.add(output.bucket());
+        newestOutput.add(output.bucket());
+    }
+
+    /** Records the rows that this scan has emitted for the span as stable. */
+    @Override
+    public boolean confirm(Span span, long[] digests) {
+        Batch rows = Batch.concatenate(newestOutput.stream()
+                .map(bucket -> bucket.rows().slice(span.from(), span.to()))
+                .toList());
+        assertThat(RowHash.computeDigest(rows)).isEqualTo(digests[0]);
+        buckets.add(new Bucket(span.from(), span.to(), rows, List.of()));
+        hasConfirmed = true;
+        return true;
     }
 
     @Override
@@ -121,6 +144,7 @@ final class ScanFixture implements Fragment.Output {
     }
 
     private void startScan() {
+        newestOutput.clear();
         BitSet streams = new BitSet();
         streams.set(0, store.getView().getStreams().size());
         ScanInput.Key key = new ScanInput.Key(
@@ -132,9 +156,17 @@ final class ScanFixture implements Fragment.Output {
                 0,
                 lookback,
                 input.describeBacklog(),
-                environment.capacities().stepRowCount());
+                environment.capacities().stepRowCount(),
+                List.of(),
+                1);
         fragment = new Fragment(
-                environment, program, input.getUnion(), Lane.createEmpty(program, 0), Fragment.Backlog.SKIP, this);
+                environment,
+                new StepResources(environment.scheduler()),
+                program,
+                input.getUnion(),
+                Lane.createEmpty(program, 0),
+                Fragment.Backlog.SKIP,
+                this);
         fragment.start();
     }
 

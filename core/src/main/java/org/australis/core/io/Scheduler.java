@@ -40,6 +40,17 @@ public interface Scheduler {
      */
     <T> CompletableFuture<T> offload(Supplier<T> work);
 
+    /** Returns whether a computation is short enough to run on the loop, instead of through {@link #runOnWorker}. */
+    boolean canRunOnLoop(long estimatedNanos);
+
+    /**
+     * Like {@link #offload}, but starts at once, on a thread of its own. The caller limits how many run. Cancelling the
+     * future, which only the loop may do, interrupts the thread.
+     *
+     * @param isBackground whether the thread has a low priority
+     */
+    <T> CompletableFuture<T> runOnWorker(boolean isBackground, Supplier<T> work);
+
     /** Like {@link #offload}, for backlog: {@code work} runs at a low priority, on cores that nothing else needs. */
     default <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
         return offload(work);

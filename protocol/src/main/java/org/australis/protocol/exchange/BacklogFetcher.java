@@ -89,7 +89,7 @@ final class BacklogFetcher implements SessionHandler {
 
     /** Starts a fetch if a replica has announced stable segments that the feed lacks. */
     void fetchStable(List<Upstream> upstreams) {
-        if (postponed || !feed.hasSpaceForBacklog()) {
+        if (postponed || receiver.hasPendingConfirmations() || !feed.hasSpaceForBacklog()) {
             return;
         }
         long from = feed.getStableFrontier();

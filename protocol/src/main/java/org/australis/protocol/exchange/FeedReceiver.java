@@ -10,6 +10,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedId;
+import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.FeedRequest;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
@@ -30,7 +31,7 @@ public final class FeedReceiver {
     /** After healing, all replicas become reachable at once. The others wait at least this long for the first to deliver. */
     private static final long RECONNECT_STAGGER_NANOS = 700 * Timestamps.MILLISECOND;
 
-    private static final long LONG_OUTAGE_NANOS = 2 * Timestamps.SECOND;
+    static final long LONG_OUTAGE_NANOS = 2 * Timestamps.SECOND;
     /** How long a tentative segment waits for the better version that another replica is likely to send. */
     private static final long WORSE_SEGMENT_DELAY_NANOS = 300 * Timestamps.MILLISECOND;
 
@@ -53,6 +54,9 @@ public final class FeedReceiver {
          */
         void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive);
 
+        /** Tentative segments have become stable without a change of their rows. */
+        void onConfirmation();
+
         /** The local feed cannot be written or read. The receiver has closed itself. */
         void onStorageFailure(RuntimeException error);
     }
@@ -63,6 +67,7 @@ public final class FeedReceiver {
     private final Mode mode;
     private final Listener listener;
     private final BacklogFetcher fetcher;
+    private final ConfirmationQueue confirmations;
     private final RelayedRoutes relayedRoutes;
     private final LagProbe lagProbe = new LagProbe();
     private final StallDetector stallDetector = new StallDetector();
@@ -87,6 +92,8 @@ public final class FeedReceiver {
         this.mode = mode;
         this.listener = listener;
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
+        confirmations =
+                new ConfirmationQueue(endpoint.environment(), this::applyConfirmation, () -> acceptProgress(false));
         relayedRoutes = new RelayedRoutes(this, endpoint);
         lastHealthyNanos = endpoint.monotonicNanos();
     }
@@ -224,7 +231,7 @@ public final class FeedReceiver {
     }
 
     public boolean isFetchingStable() {
-        return fetcher.isFetchingStable() || (fetcher.isPostponed() && hasStableBacklog());
+        return hasPendingConfirmations() || fetcher.isFetchingStable() || (fetcher.isPostponed() && hasStableBacklog());
     }
 
     /** Returns whether a replica has announced stable segments that the feed lacks. */
@@ -247,6 +254,7 @@ public final class FeedReceiver {
 
     public void close() {
         closed = true;
+        confirmations.clear();
         fetcher.close();
         subscribeToFirst(0);
         relayedRoutes.close();
@@ -289,6 +297,25 @@ public final class FeedReceiver {
         } else {
             mergeLive(sender, segment, originNanos, isRevision);
             fetcher.fetchStable(upstreams);
+        }
+    }
+
+    void acceptConfirmation(FeedMessage.Confirm confirmation) {
+        confirmations.add(confirmation);
+    }
+
+    /** Returns whether spans that the replicas have announced as stable may need no fetch. */
+    boolean hasPendingConfirmations() {
+        return !confirmations.isEmpty();
+    }
+
+    private void applyConfirmation(FeedMessage.Confirm confirmation) {
+        Span span = confirmation.span();
+        if (span.from() >= acceptedSpan.from()
+                && span.to() <= acceptedSpan.to()
+                && span.to() > feed.getStableFrontier()
+                && Boolean.TRUE.equals(tryUpdateFeed(() -> feed.confirm(span, confirmation.digest())))) {
+            listener.onConfirmation();
         }
     }
 
@@ -344,18 +371,21 @@ public final class FeedReceiver {
     }
 
     private void updateFeed(Segment segment, Supplier<List<Span>> update, long originNanos, boolean isLive) {
-        if (closed || segment.to() <= feed.getStableFrontier()) {
-            return;
+        List<Span> changedSpans = segment.to() > feed.getStableFrontier() ? tryUpdateFeed(update) : null;
+        if (changedSpans != null) {
+            listener.onSegment(segment, changedSpans, originNanos, isLive);
         }
-        List<Span> changedSpans;
+    }
+
+    /** Returns null if the receiver is closed, or closes because the storage fails. */
+    private <T> @Nullable T tryUpdateFeed(Supplier<T> update) {
         try {
-            changedSpans = update.get();
+            return closed ? null : update.get();
         } catch (UncheckedIOException | AustralisException exception) {
             close();
             listener.onStorageFailure(exception);
-            return;
+            return null;
         }
-        listener.onSegment(segment, changedSpans, originNanos, isLive);
     }
 
     /** Returns whether a replica with a more complete view is still producing tentative output. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.Endpoint;
@@ -23,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class LiveBroadcaster {
     private static final long HISTORY_NANOS = 3 * Timestamps.SECOND;
     private static final long HISTORY_BYTES = 512 << 10;
+    private static final int CONFIRMATION_BYTES = 96;
 
     /** It is its own encoder, because a method reference would be allocated for each subscriber. */
-    private record Entry(FeedMessage.Data message, long publishNanos, int byteCount) implements Consumer<WireWriter> {
+    private record Entry(FeedMessage message, long end, long publishNanos, int byteCount)
+            implements Consumer<WireWriter> {
         @Override
         public void accept(WireWriter writer) {
             message.write(writer);
@@ -98,12 +101,22 @@ public final class LiveBroadcaster {
             stableFrontier = Math.max(stableFrontier, segment.to());
         }
         liveFrontier = Math.max(liveFrontier, segment.to());
-        expireHistory();
-        history.add(new Entry(
+        pushMessage(
                 new FeedMessage.Data(segment.loadIntoMemory(), originNanos, isRevision),
-                endpoint.monotonicNanos(),
-                segment.estimateBytes()));
-        historyBytes += segment.estimateBytes();
+                segment.to(),
+                segment.estimateBytes());
+    }
+
+    /** Declares that the tentative segments of a span are stable, and with them everything before it. */
+    public void publishConfirmation(Span span, long digest) {
+        stableFrontier = Math.max(stableFrontier, span.to());
+        pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES);
+    }
+
+    private void pushMessage(FeedMessage message, long end, int byteCount) {
+        expireHistory();
+        history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount));
+        historyBytes += byteCount;
         sendToAll();
     }
 
@@ -171,10 +184,9 @@ public final class LiveBroadcaster {
             subscriber.needsProgress = true;
         }
         while (session.isWritable() && subscriber.nextSequence < firstSequence + history.size()) {
-            FeedMessage.Data message = history.get((int) (subscriber.nextSequence++ - firstSequence))
-                    .message();
-            if (message.segment().to() > subscriber.from) {
-                session.send(message::write);
+            Entry entry = history.get((int) (subscriber.nextSequence++ - firstSequence));
+            if (entry.end() > subscriber.from) {
+                session.send(entry);
             }
         }
         if (subscriber.needsProgress && session.isWritable()) {

@@ -194,6 +194,10 @@ final class Upstream implements SessionHandler {
                 stalledOn = progress.stalledOn();
                 receiver.acceptProgress(progress.skippedSegments());
             }
+            case FeedMessage.Confirm confirmation -> {
+                stableFrontier = Math.max(stableFrontier, confirmation.span().to());
+                receiver.acceptConfirmation(confirmation);
+            }
             case FeedMessage.Replaced replaced -> receiver.recordSpanEnd(replaced.boundary());
             case FeedMessage.Failed failed -> failure = failed.reason().isEmpty() ? null : failed.reason();
             case FeedMessage unexpected -> throw reader.createError("unexpected " + unexpected + " on a live session");

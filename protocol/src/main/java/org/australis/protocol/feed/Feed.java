@@ -102,12 +102,16 @@ public final class Feed {
         for (Segment overlapping : overlay.findOverlapping(incoming.from(), incoming.to())) {
             Segment old = overlapping.slice(incoming.from(), incoming.to());
             int oldWeight = MissingInputs.weighAbsentInput(old.missing());
-            // Rows over complete input cannot change, so only a segment with absent input is compared.
+
             if (weight < oldWeight || (weight == oldWeight && weight > 0 && winsTie(incoming, old, isRevision))) {
                 replaced.add(old.from(), old.to());
                 changed.add(old.from(), old.to());
             } else if (incoming.isStable() && !old.isStable()) {
                 replaced.add(old.from(), old.to());
+                // Complete input can still differ from what commits, after a change of the ingest primary.
+                if (haveDifferentRows(old, incoming)) {
+                    changed.add(old.from(), old.to());
+                }
             }
         }
         for (Span span : replaced.toList()) {
@@ -131,6 +135,37 @@ public final class Feed {
             }
         }
         return parts;
+    }
+
+    /**
+     * Makes the segments of a span stable, if they are complete and their rows have the digest of the stable rows.
+     *
+     * @return whether the whole span is stable now
+     */
+    public boolean confirm(Span span, long digest) {
+        if (span.from() < log.getEnd()
+                || !overlay.findGaps(span.from(), span.to()).isEmpty()) {
+            return span.to() <= log.getEnd();
+        }
+        List<Segment> segments = new ArrayList<>();
+        long storedDigest = 0;
+        for (Segment stored : overlay.findOverlapping(span.from(), span.to())) {
+            if (MissingInputs.weighAbsentInput(stored.missing()) > 0) {
+                return false;
+            }
+            segments.add(stored.slice(span.from(), span.to()).loadIntoMemory().withMissing(List.of()));
+            storedDigest += RowHash.computeDigest(segments.getLast().decodeRows());
+        }
+        if (storedDigest != digest) {
+            return false;
+        }
+        for (Segment segment : segments) {
+            // Storing a segment also moves the stable ones that follow it to the log.
+            if (segment.to() > log.getEnd()) {
+                store(segment);
+            }
+        }
+        return true;
     }
 
     /** Returns the parts of a segment's span in which the feed lacks input that the segment has. */

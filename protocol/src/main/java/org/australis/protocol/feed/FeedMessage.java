@@ -1,6 +1,7 @@
 package org.australis.protocol.feed;
 
 import java.util.List;
+import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -24,6 +25,9 @@ public sealed interface FeedMessage {
      */
     record Progress(long stableFrontier, long liveFrontier, List<MissingInput> stalledOn, boolean skippedSegments)
             implements FeedMessage {}
+
+    /** The stable rows of a span that was sent as tentative have this digest. It also announces the span's end as the stable frontier. */
+    record Confirm(Span span, long digest) implements FeedMessage {}
 
     /** The fetch is complete. */
     record FetchDone() implements FeedMessage {}
@@ -59,6 +63,12 @@ public sealed interface FeedMessage {
                 MissingInputCodec.write(writer, message.stalledOn());
                 writer.writeBoolean(message.skippedSegments());
             }
+            case Confirm message -> {
+                writer.writeByte(7);
+                writer.writeLong(message.span().from());
+                writer.writeLong(message.span().to());
+                writer.writeLong(message.digest());
+            }
             case FetchDone _ -> writer.writeByte(2);
             case Trimmed message -> {
                 writer.writeByte(3);
@@ -92,7 +102,16 @@ public sealed interface FeedMessage {
             case 4 -> new Failed(reader.readString());
             case 5 -> new Replaced(reader.readLong());
             case 6 -> new Damaged(reader.readLong(), reader.readBoolean());
+            case 7 -> new Confirm(readSpan(reader), reader.readLong());
             default -> throw reader.createError("unknown feed message type " + type);
         };
+    }
+
+    private static Span readSpan(WireReader reader) {
+        Span span = new Span(reader.readLong(), reader.readLong());
+        if (span.from() >= span.to()) {
+            throw reader.createError("the span " + span + " is empty");
+        }
+        return span;
     }
 }

@@ -13,7 +13,7 @@ public final class OriginTimeline {
     /** The origin of input that starts no deadline. */
     public static final long NO_ORIGIN = Long.MIN_VALUE;
 
-    /** A segment reports its oldest origin, so it spans boundaries whose origins differ by this much at most. */
+    /** A segment reports its oldest origin, so a recent one spans boundaries whose origins differ by this much at most. */
     private static final long ORIGIN_RESOLUTION_NANOS = 100 * Timestamps.MILLISECOND;
 
     private static final long HISTORY_NANOS = 4 * Timestamps.SECOND;
@@ -100,13 +100,16 @@ public final class OriginTimeline {
         return index == origins.size() ? Long.MAX_VALUE : origins.getLong(index) + deadlineNanos;
     }
 
-    /** Returns the largest end of a span that begins at {@code from} and has one origin. */
-    public long findSpanEnd(long from) {
+    /**
+     * Returns the largest end of a span that begins at {@code from} and has one origin. Older input forms longer spans, so a
+     * lane that is late takes fewer steps and sends fewer messages.
+     */
+    public long findSpanEnd(long from, long nowNanos) {
         long origin = findOrigin(from);
         if (origin == NO_ORIGIN) {
             return from < liveFrom ? liveFrom : Timestamps.END;
         }
-        return findLastSentBy(from, origin + ORIGIN_RESOLUTION_NANOS);
+        return findLastSentBy(from, origin + Math.max(ORIGIN_RESOLUTION_NANOS, (nowNanos - origin) / 4));
     }
 
     /** Returns the largest boundary that was sent by {@code originNanos}, or {@code minimum} if that is larger. */

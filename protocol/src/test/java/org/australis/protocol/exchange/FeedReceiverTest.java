@@ -95,6 +95,9 @@ class FeedReceiverTest {
                     public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {}
 
                     @Override
+                    public void onConfirmation() {}
+
+                    @Override
                     public void onStorageFailure(RuntimeException error) {
                         world.fail(error);
                     }

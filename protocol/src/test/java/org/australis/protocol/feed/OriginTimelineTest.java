@@ -17,7 +17,7 @@ class OriginTimelineTest {
         timeline.record(20, 30, 5 * SECOND);
         assertThat(timeline.findOrigin(0)).isEqualTo(4 * SECOND);
         assertThat(timeline.findNextDeadline(0)).isEqualTo(6 * SECOND);
-        assertThat(timeline.findSpanEnd(0)).isEqualTo(20);
+        assertThat(timeline.findSpanEnd(0, 0)).isEqualTo(20);
         timeline.advanceClock(6 * SECOND - 1);
         assertThat(timeline.isLate(0, false)).isFalse();
         assertThat(timeline.isLate(0, true)).isTrue();
@@ -32,6 +32,6 @@ class OriginTimelineTest {
         assertThat(timeline.findNextDeadline(0)).isEqualTo(Long.MAX_VALUE);
         timeline.record(100, 110, SECOND);
         assertThat(timeline.findOrigin(0)).isEqualTo(OriginTimeline.NO_ORIGIN);
-        assertThat(timeline.findSpanEnd(0)).isEqualTo(100);
+        assertThat(timeline.findSpanEnd(0, 0)).isEqualTo(100);
     }
 }
