@@ -6,6 +6,7 @@ import java.util.Objects;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dpc.WorkScheduler.Work;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.OriginTimeline;
@@ -32,11 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class Fragment {
     private static final Logger LOG = LoggerFactory.getLogger(Fragment.class);
 
-    /** Covers the time that a consumer takes to reconnect after healing. It fetches older output as backlog. */
-    private static final long INITIAL_HISTORY_NANOS = 2500 * Timestamps.MILLISECOND;
-
-    private static final long FOREGROUND_SLICE_NANOS = 3 * Timestamps.MILLISECOND;
-    private static final int MAX_FOREGROUND_STEP_COUNT = 16;
     private static final long BLOCKED_NANOS = Timestamps.SECOND;
 
     /** If all input is arriving, a stable lane that stands still is usually waiting for a backlog that is about to commit. */
@@ -49,22 +45,16 @@ public final class Fragment {
         SKIP
     }
 
-    private enum Work {
-        STABLE,
-        CONFIRM,
-        FORK,
-        TENTATIVE,
-        REVISION
-    }
-
     private final Environment environment;
-    private final StepResources resources;
+    private final WorkMeter meter;
     private final FragmentProgram program;
     private final SUnion union;
     private final OriginTimeline timeline;
     private final LatenessDetector lateness;
     private final Backlog backlog;
     private final FragmentOutput output;
+    private final LiveInput liveInput;
+    private final WorkScheduler turns;
     private final StepRunner runner;
     private final Reviser reviser;
     private final RevisionPacer pacer;
@@ -74,17 +64,12 @@ public final class Fragment {
     private @Nullable Lane tentativeLane;
     private UnconfirmedOutput unconfirmed;
     private long lastStableAdvanceNanos;
-    private long minLiveFrom = Timestamps.BEGINNING;
+
     /** Under {@link Backlog#SKIP}, whether the stable lane has skipped input since the tentative lane was forked. */
     private boolean isSkipping;
-    /** The end of the last step in which a tentative lane failed. */
-    private long failedStepEnd = Timestamps.BEGINNING;
 
-    private boolean foregroundScheduled;
-    private boolean backgroundScheduled;
     private boolean revisionCheckScheduled;
     private boolean closed;
-    private long busyNanos;
 
     public Fragment(
             Environment environment,
@@ -100,7 +85,9 @@ public final class Fragment {
         this.stableLane = stableLane;
         this.backlog = backlog;
         this.output = output;
-        this.resources = resources;
+        meter = resources.meter();
+        liveInput = new LiveInput(environment.clock(), program, union);
+        turns = new WorkScheduler(environment, resources.backgroundSlots(), union, new WorkSource());
         runner = new StepRunner(environment, resources.liveSlots(), this::startDueRevision);
         timeline = union.getTimeline();
         lateness = new LatenessDetector(environment.clock(), timeline);
@@ -112,8 +99,7 @@ public final class Fragment {
 
     public void start() {
         if (backlog == Backlog.SKIP && stableLane.getOutputFrontier() < timeline.getLiveFrom()) {
-            minLiveFrom = timeline.findLastSentBy(
-                    Timestamps.BEGINNING, environment.clock().monotonicNanos() - INITIAL_HISTORY_NANOS);
+            liveInput.skipOlderInput();
         }
         union.addListener(listener);
         scheduleWork();
@@ -152,7 +138,7 @@ public final class Fragment {
     /** Returns whether the output is late, and cannot be tentative because input that made a lane fail still affects it. */
     public boolean isTentativeOutputSuspended() {
         return tentativeLane == null
-                && findMinTentativeStart() > stableLane.getOutputFrontier()
+                && liveInput.findMinTentativeStart(stableLane.getOutputFrontier()) > stableLane.getOutputFrontier()
                 && timeline.getOverdueFrontier() > stableLane.getOutputFrontier();
     }
 
@@ -167,9 +153,7 @@ public final class Fragment {
 
     /** Returns the time that foreground steps have taken on the event loop since the last call. */
     public long takeBusyNanos() {
-        long nanos = busyNanos;
-        busyNanos = 0;
-        return nanos;
+        return turns.takeBusyNanos();
     }
 
     /** Stops the fragment. A running step is abandoned, and may use the program until it notices. */
@@ -216,27 +200,12 @@ public final class Fragment {
         while (!closed && !stateWaiters.isEmpty() && stableLane.hasUsableState()) {
             stateWaiters.removeFirst().run();
         }
-        if (closed || foregroundScheduled) {
-            return;
-        }
-        Work work = findForegroundWork();
-        if (work != null) {
-            foregroundScheduled = true;
-            union.getTurns().submit(findTimeoutNanos(work), getLane(work).getCursor(), this::runForegroundWork);
-        } else if (!backgroundScheduled && findBackgroundWork() != null) {
-            backgroundScheduled = true;
-            long order = reviser.hasLiveWork() ? Timestamps.BEGINNING : stableLane.getCursor();
-            resources
-                    .backgroundSlots()
-                    .acquire(
-                            order,
-                            slot -> environment.scheduler().executeInBackground(order, () -> runBackgroundWork(slot)));
-        }
+        turns.scheduleTurn();
     }
 
     /** Once the stable lane has skipped input, it computes nothing that the tentative lane has passed. */
     private void skipBacklog() {
-        long frontier = getLiveFrom();
+        long frontier = liveInput.getLiveFrom();
         if (tentativeLane != null) {
             isSkipping |= stableLane.getOutputFrontier() < Math.min(frontier, tentativeLane.getOutputFrontier());
             frontier = isSkipping ? Math.max(frontier, tentativeLane.getOutputFrontier()) : frontier;
@@ -249,84 +218,84 @@ public final class Fragment {
         }
     }
 
-    /** Returns what must run now to keep the output fresh. */
-    private @Nullable Work findForegroundWork() {
-        long stableFrontier = stableLane.getOutputFrontier();
-        boolean isLate = lateness.isLate(stableFrontier, tentativeLane != null);
-        if (tentativeLane != null) {
-            if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
-                return Work.TENTATIVE;
+    private final class WorkSource implements WorkScheduler.Source {
+        @Override
+        public @Nullable Work findForegroundWork() {
+            if (closed || runner.isBusy()) {
+                return null;
             }
-            if (canConfirm()) {
-                return Work.CONFIRM;
+            long stableFrontier = stableLane.getOutputFrontier();
+            boolean isLate = lateness.isLate(stableFrontier, tentativeLane != null);
+            if (tentativeLane != null) {
+                if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
+                    return Work.TENTATIVE;
+                }
+                if (canConfirm()) {
+                    return Work.CONFIRM;
+                }
+                if (backlog == Backlog.SKIP && !isSkipping && canStepStableLane()) {
+                    return Work.STABLE;
+                }
+                Reviser.Revision revision = reviser.getRevision();
+                return revision != null
+                                && revision.isLive()
+                                && pacer.isUrgent(environment.clock().monotonicNanos())
+                        ? Work.REVISION
+                        : null;
             }
-            if (backlog == Backlog.SKIP && !isSkipping && canStepStableLane()) {
+
+            if (canStepStableLane()
+                    && (stableFrontier >= liveInput.getLiveFrom()
+                            || (isLate && liveInput.isWithinLookback(stableFrontier)))) {
                 return Work.STABLE;
             }
-            Reviser.Revision revision = reviser.getRevision();
-            return revision != null
-                            && revision.isLive()
-                            && pacer.isUrgent(environment.clock().monotonicNanos())
-                    ? Work.REVISION
+            return isLate
+                            && union.getTentativeFrontier()
+                                    > liveInput.findMinTentativeStart(stableLane.getOutputFrontier())
+                    ? Work.FORK
                     : null;
         }
-        // A tentative lane that could skip no input would only repeat the stable lane's work.
-        boolean isCurrent = program.findWarmUpStart(findLiveStart()) <= stableFrontier;
-        if (canStepStableLane() && (stableFrontier >= getLiveFrom() || (isLate && isCurrent))) {
-            return Work.STABLE;
-        }
-        return isLate && union.getTentativeFrontier() > findMinTentativeStart() ? Work.FORK : null;
-    }
 
-    private @Nullable Work findBackgroundWork() {
-        Reviser.Revision revision = reviser.getRevision();
-        if (canStepStableLane() && (revision == null || !revision.isLive())) {
-            return Work.STABLE;
-        }
-        return revision != null ? Work.REVISION : null;
-    }
-
-    /** Runs several small steps, so that a lane catches up even if its turn comes less often than its boundaries. */
-    private void runForegroundWork() {
-        long startNanos = environment.clock().monotonicNanos();
-        for (int count = 0; count < MAX_FOREGROUND_STEP_COUNT && !closed && !runner.isBusy(); count++) {
-            Work work = findForegroundWork();
-            if (work == null
-                    || (count > 0
-                            && (environment.clock().monotonicNanos() - startNanos >= FOREGROUND_SLICE_NANOS
-                                    || union.getTurns()
-                                            .hasTurnBefore(getLane(work).getCursor())))) {
-                break;
+        @Override
+        public @Nullable Work findBackgroundWork() {
+            if (closed || runner.isBusy()) {
+                return null;
             }
-            runWork(work, null);
-        }
-        foregroundScheduled = false;
-        busyNanos += environment.clock().monotonicNanos() - startNanos;
-        scheduleWork();
-    }
-
-    private void runBackgroundWork(WorkerSlots.Slot slot) {
-        backgroundScheduled = false;
-        Work work = closed || runner.isBusy() ? null : findBackgroundWork();
-        if (work != null) {
-            runWork(work, slot);
-        }
-        if (work == null || !runner.isBusy()) {
-            slot.release();
-        }
-        scheduleWork();
-    }
-
-    private void runWork(Work work, WorkerSlots.@Nullable Slot backgroundSlot) {
-        LaneListener laneListener = new LaneListener(work, getLane(work));
-        try {
-            switch (work) {
-                case CONFIRM -> confirmOutput();
-                case FORK -> forkTentativeLane();
-                case STABLE, TENTATIVE, REVISION -> laneListener.startStep(backgroundSlot);
+            Reviser.Revision revision = reviser.getRevision();
+            if (canStepStableLane() && (revision == null || !revision.isLive())) {
+                return Work.STABLE;
             }
-        } catch (RuntimeException exception) {
-            laneListener.onFailure(exception);
+            return revision != null ? Work.REVISION : null;
+        }
+
+        @Override
+        public long getPosition(Work work) {
+            return getLane(work).getCursor();
+        }
+
+        @Override
+        public long getBackgroundOrder() {
+            return reviser.hasLiveWork() ? Timestamps.BEGINNING : stableLane.getCursor();
+        }
+
+        @Override
+        public boolean runWork(Work work, WorkerSlots.@Nullable Slot backgroundSlot) {
+            LaneListener laneListener = new LaneListener(work, getLane(work));
+            try {
+                switch (work) {
+                    case CONFIRM -> confirmOutput();
+                    case FORK -> forkTentativeLane();
+                    case STABLE, TENTATIVE, REVISION -> laneListener.startStep(backgroundSlot);
+                }
+            } catch (RuntimeException exception) {
+                laneListener.onFailure(exception);
+            }
+            return runner.isBusy();
+        }
+
+        @Override
+        public void onTurnEnd() {
+            scheduleWork();
         }
     }
 
@@ -363,8 +332,8 @@ public final class Fragment {
                 case TENTATIVE -> WorkMeter.Purpose.TENTATIVE;
                 default -> WorkMeter.Purpose.REVISION;
             };
-            resources.meter().recordStep(backlog == Backlog.SKIP, purpose, step);
-            runner.runStep(step, backgroundSlot, findTimeoutNanos(work), this);
+            meter.recordStep(backlog == Backlog.SKIP, purpose, step);
+            runner.runStep(step, backgroundSlot, turns.findTimeoutNanos(work), this);
         }
 
         @Override
@@ -406,7 +375,7 @@ public final class Fragment {
                 reviser.finishRevision();
                 scheduleRevisionCheck();
             } else {
-                failedStepEnd = lane.getReadFrontier();
+                liveInput.recordFailedStep(lane.getReadFrontier());
                 discardTentativeLane();
             }
         }
@@ -418,10 +387,6 @@ public final class Fragment {
             case TENTATIVE -> Objects.requireNonNull(tentativeLane);
             case REVISION -> Objects.requireNonNull(reviser.getRevision()).lane();
         };
-    }
-
-    private long findTimeoutNanos(Work work) {
-        return timeline.getDeadlineNanos() + (work == Work.REVISION ? timeline.getDeadlineNanos() / 8 : 0);
     }
 
     /** The stable lane stops where output can be confirmed, unless the input cannot become stable up to its end without that lane. */
@@ -491,40 +456,12 @@ public final class Fragment {
 
     private void forkTentativeLane() {
         long stableFrontier = stableLane.getOutputFrontier();
-        long outputFrom = Math.max(findMinTentativeStart(), findRecentStart());
+        long outputFrom = liveInput.findTentativeStart(stableFrontier);
         tentativeLane = stableLane.branch(outputFrom);
         if (backlog == Backlog.PROCESS) {
             reviser.recordChange(stableFrontier, outputFrom, false);
             scheduleRevisionCheck();
         }
-    }
-
-    /** Until the stable lane has passed a failed step, no other lane reads that step's input again. */
-    private long findMinTentativeStart() {
-        return stableLane.getOutputFrontier() >= failedStepEnd
-                ? stableLane.getOutputFrontier()
-                : Timestamps.add(failedStepEnd, program.lookback());
-    }
-
-    private long getLiveFrom() {
-        return Math.max(timeline.getLiveFrom(), minLiveFrom);
-    }
-
-    private long findLiveStart() {
-        return Math.min(getLiveFrom(), union.getTentativeFrontier());
-    }
-
-    /**
-     * Returns the start of the input that may still be due. Input that was stored before a restart or fetched has no origin,
-     * so if the known origins begin recently, the rest of the recent history is estimated in event time.
-     */
-    private long findRecentStart() {
-        long liveStart = findLiveStart();
-        long originNanos = timeline.findOrigin(liveStart);
-        long knownNanos = originNanos == OriginTimeline.NO_ORIGIN
-                ? INITIAL_HISTORY_NANOS
-                : environment.clock().monotonicNanos() - originNanos;
-        return program.extendBackward(liveStart, Math.max(0, INITIAL_HISTORY_NANOS - knownNanos), union.getInput());
     }
 
     private long findRevisionLimit() {

@@ -2,7 +2,6 @@ package org.australis.cluster.fragment;
 
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +30,6 @@ import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
-import org.australis.protocol.feed.Segment;
 import org.australis.protocol.session.Session;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,10 +51,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     private final ReplicaStore store;
 
-    private final OutputDigest digest;
+    private final ReplicaOutput output;
     private final ReplicaRecovery recovery;
     private final OutputRepairer repairer;
-    private final List<LiveBroadcaster> broadcasters = new ArrayList<>();
+
     private final CorrectionEstimator correction = new CorrectionEstimator();
     private FragmentProgram program;
     /** The stable lane while there is no fragment. */
@@ -96,21 +94,20 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         Checkpoint checkpoint = recovered.checkpoint();
         store = recovered.store();
         idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
-        digest = new OutputDigest(checkpoint == null ? 0 : checkpoint.digest());
+        output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
         checkpointTime = idleLane.getCursor();
         nextCheckpointNanos =
                 endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
         repairer = new OutputRepairer(endpoint, id, store.getOutputs(), recovery::listPeers);
-        store.getOutputs()
-                .forEach(output -> broadcasters.add(new LiveBroadcaster(endpoint, output.getStableFrontier())));
+
         // A replica claims to get input only once a producer has confirmed it.
         setStalledOn(describeOwnAbsence());
     }
 
     /** Starts the replica, or adapts it to a change of the catalog. */
     void applyCatalog() {
-        broadcasters.forEach(broadcaster ->
+        output.forEachBroadcaster(broadcaster ->
                 broadcaster.announceReplacement(query.getEntry().span().to()));
         if (closed) {
             return;
@@ -188,9 +185,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         // An abandoned step may still use the old program.
         program = query.compile(step, program.identity());
         idleLane = restoreLane(copy);
-        digest.skipTo(copy.digest());
+        getDigest().skipTo(copy.digest());
         nextCheckpointNanos = 0;
-        broadcasters.forEach(broadcaster -> broadcaster.announceStableFrontier(copy.cursor()));
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(copy.cursor()));
         if (fragment != null && inputs != null && backlog != null) {
             fragment.close();
             fragment = null;
@@ -214,15 +211,15 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                         ? Checkpoint.capture(
                                 getStableLane(),
                                 isFinished,
-                                digest,
+                                getDigest(),
                                 store.getOutputs().stream()
-                                        .map(output -> Math.min(output.getRetainedFrom(), getStableFrontier()))
+                                        .map(feed -> Math.min(feed.getRetainedFrom(), getStableFrontier()))
                                         .toList())
                         : null));
     }
 
     ClusterStatus.FragmentStatus getStatus() {
-        Feed output = store.getOutputs().getFirst();
+        Feed feed = store.getOutputs().getFirst();
         FeedState state = fragment == null || !stalledOn.isEmpty() ? FeedState.STALLED : fragment.getState();
         boolean isTrimmed = inputs != null && inputs.isTrimmed();
         return new ClusterStatus.FragmentStatus(
@@ -231,10 +228,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 id.partition(),
                 endpoint.name(),
                 state,
-                output.getStableFrontier(),
-                output.getLiveFrontier(),
+                feed.getStableFrontier(),
+                feed.getLiveFrontier(),
                 checkpointTime,
-                stalledOn.isEmpty() ? output.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
+                stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
                 isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure,
@@ -260,7 +257,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     OutputDigest getDigest() {
-        return digest;
+        return output.getDigest();
     }
 
     List<String> listPeers() {
@@ -280,49 +277,39 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         closeInputs();
         recovery.close();
         repairer.close();
-        broadcasters.forEach(LiveBroadcaster::close);
+        output.forEachBroadcaster(LiveBroadcaster::close);
         store.close();
     }
 
     @Override
-    public LiveBroadcaster getBroadcaster(int output) {
-        return broadcasters.get(output);
+    public LiveBroadcaster getBroadcaster(int partition) {
+        return output.getBroadcaster(partition);
     }
 
     @Override
-    public Transfer createTransfer(Session session, int output, Span span) {
-        return new BacklogSender(endpoint.scheduler(), session, openCursor(output, span.from(), span.to()))::onWritable;
+    public Transfer createTransfer(Session session, int partition, Span span) {
+        return new BacklogSender(endpoint.scheduler(), session, openCursor(partition, span.from(), span.to()))
+                ::onWritable;
     }
 
-    BacklogSender.Cursor openCursor(int output, long from, long to) {
+    BacklogSender.Cursor openCursor(int partition, long from, long to) {
         return new FeedCursor(
-                store.getOutputs().get(output),
+                store.getOutputs().get(partition),
                 from,
                 to,
                 this::isClosed,
-                time -> repairer.isLost(output, time),
+                time -> repairer.isLost(partition, time),
                 this::onFailure);
     }
 
     @Override
     public void emit(EncodedBucket encoded, long originNanos, boolean isRevision) {
         Bucket bucket = encoded.bucket();
-        if (bucket.isStable()) {
-            digest.addBucket(bucket);
-        }
-        boolean supersedes =
-                isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from());
-        List<Segment> segments = encoded.segments();
-        for (int index = 0; index < segments.size(); index++) {
-            Feed output = store.getOutputs().get(index);
-            Segment segment = segments.get(index);
-            for (Segment part : supersedes ? output.labelAsImprovement(segment) : List.of(segment)) {
-                if (part.to() > output.getStableFrontier()
-                        && (!output.accept(part, true).isEmpty() || part.isStable())) {
-                    broadcasters.get(index).publish(part, originNanos, isRevision);
-                }
-            }
-        }
+        output.publishBucket(
+                encoded,
+                originNanos,
+                isRevision,
+                isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from()));
         if (bucket.isStable() && inputs != null) {
             inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
         }
@@ -330,14 +317,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     @Override
     public boolean confirm(Span span, long[] digests) {
-        for (int index = 0; index < digests.length; index++) {
-            if (!store.getOutputs().get(index).confirm(span, digests[index])) {
-                return false;
-            }
-            broadcasters.get(index).publishConfirmation(span, digests[index]);
-        }
-        digest.addDigest(Arrays.stream(digests).sum());
-        return true;
+        return output.confirmSpan(span, digests);
     }
 
     @Override
@@ -358,7 +338,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     private void setStalledOn(List<MissingInput> cause) {
         stalledOn = cause;
-        broadcasters.forEach(broadcaster -> broadcaster.setStalledOn(cause));
+        output.forEachBroadcaster(broadcaster -> broadcaster.setStalledOn(cause));
     }
 
     private String getName() {
@@ -370,7 +350,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         return !closed
                 && (fragment == null || !fragment.isStepRunning())
                 && getStableLane().hasUsableState()
-                && store.getOutputs().stream().allMatch(output -> output.getStableFrontier() >= getStableFrontier());
+                && store.getOutputs().stream().allMatch(feed -> feed.getStableFrontier() >= getStableFrontier());
     }
 
     private Lane getStableLane() {
@@ -414,7 +394,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** A stage records its own failure, so it is only passed on. A scan has no replicas, so its consumer fails for it. */
     private void checkUpstreams(StageInputs source) {
         String stageFailure = Objects.requireNonNullElse(source.findUpstreamFailure(false), "");
-        broadcasters.forEach(broadcaster -> broadcaster.announceFailure(stageFailure));
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(stageFailure));
         String scanFailure = source.findUpstreamFailure(true);
         if (scanFailure != null) {
             fail(FailureEntry.Cause.ERROR, scanFailure, Timestamps.BEGINNING);
@@ -440,7 +420,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         closeInputs();
         nextCheckpointNanos = 0;
         setStalledOn(describeOwnAbsence());
-        broadcasters.forEach(broadcaster -> broadcaster.announceFailure(isAnnounced ? reason : ""));
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(isAnnounced ? reason : ""));
     }
 
     private List<MissingInput> describeOwnAbsence() {
@@ -514,13 +494,13 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         }
         long cursor = getStableFrontier();
         List<Long> retainedFrom = new ArrayList<>();
-        for (Feed output : store.getOutputs()) {
+        for (Feed feed : store.getOutputs()) {
             retainedFrom.add(
-                    Math.max(output.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
+                    Math.max(feed.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
         }
         try {
             Futures.addCallbacks(
-                    store.save(Checkpoint.capture(getStableLane(), isFinished, digest, retainedFrom)),
+                    store.save(Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom)),
                     _ -> onCheckpointSaved(cursor),
                     this::onFailure);
         } catch (UncheckedIOException exception) {
@@ -538,10 +518,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     /** Returns the start of the output that consumers or the record still need. */
-    private long findNeededFrom(int output, long cursor) {
+    private long findNeededFrom(int partition, long cursor) {
         int consumerStage = query.findConsumerStage(step);
         if (consumerStage >= 0) {
-            return consumerCheckpoints.findOldest(query, consumerStage, output);
+            return consumerCheckpoints.findOldest(query, consumerStage, partition);
         }
         return cursor == Timestamps.END
                 ? Timestamps.BEGINNING
