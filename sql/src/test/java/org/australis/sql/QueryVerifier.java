@@ -202,7 +202,7 @@ final class QueryVerifier implements AutoCloseable {
      * Partial states of DISTINCT calls list their values in arrival order, so they are compared as the final values of
      * their panes: alone, and merged with {@code reference}, which tells apart two sets of equal size.
      */
-    private List<Long> computeDigests(QueryPlan.Step step, Batch output, Batch reference) {
+    static List<Long> computeDigests(QueryPlan.Step step, Batch output, Batch reference) {
         if (!(step.root() instanceof PlanNode.WindowAggregate partial)
                 || partial.phase() != PlanNode.WindowAggregate.Phase.PARTIAL
                 || partial.calls().stream().noneMatch(AggregateCall::distinct)) {
@@ -218,7 +218,8 @@ final class QueryVerifier implements AutoCloseable {
                 partial.delay(),
                 Lists.createRange(1, 1 + partial.keys().size()),
                 partial.calls());
-        PipelineFactory factory = PipelineCompiler.compile(merge, options);
+        PipelineFactory factory = PipelineCompiler.compile(
+                merge, new PipelineOptions(Timestamps.BEGINNING, Map.of(), MEMORY_QUOTA_BYTES));
         Batch values = runStep(factory, List.of(output), Timestamps.BEGINNING);
         Batch mergedValues =
                 runStep(factory, List.of(Batch.concatenate(List.of(output, reference))), Timestamps.BEGINNING);

@@ -82,7 +82,7 @@ class RandomQueryTest {
     }
 
     /** Two window grids can leave no instant between a join's bounds, and nested grouping sets can exceed the size limit. */
-    private static boolean isExpectedRefusal(Throwable failure) {
+    static boolean isExpectedRefusal(Throwable failure) {
         return failure instanceof AustralisException
                 && Stream.of("no pair of rows can satisfy", "more than 300 SELECTs")
                         .anyMatch(failure.getMessage()::contains);
