@@ -1,5 +1,6 @@
 package org.australis.simulation;
 
+import org.australis.testkit.SimulatedDisk;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +19,8 @@ import org.australis.testkit.SimulatedWorld;
 
 /**
  * Checks the catalog while the world runs. Each version has one value, on all nodes and for all time, and a read that
- * claims to be current includes every change that was acknowledged before it began.
+ * claims to be current includes every change that was acknowledged before it began. A node that restarts on the same disk has
+ * the last version that it showed, or no copy: damage never passes for an earlier state.
  */
 public final class CatalogChecker {
     private static final long READ_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
@@ -33,6 +35,7 @@ public final class CatalogChecker {
     private final SimulatedWorld world;
     private final Map<String, ReplicatedCatalog> catalogsByNode = new HashMap<>();
     private final Map<Long, Observation> observationsByVersion = new HashMap<>();
+    private final Map<SimulatedDisk, Long> shownVersionsByDisk = new HashMap<>();
     private long nextSequenceNumber;
     private long acknowledgedVersion;
 
@@ -43,6 +46,13 @@ public final class CatalogChecker {
     /** Observes the copy of a node's new process. */
     void observeCatalog(String nodeName, ReplicatedCatalog catalog) {
         catalogsByNode.put(nodeName, catalog);
+        SimulatedDisk disk = world.getProcess(nodeName).getDisk();
+        long recoveredVersion = catalog.getSnapshot().getVersion();
+        long shownVersion = shownVersionsByDisk.getOrDefault(disk, 0L);
+        // A node with a full disk shows versions that it cannot store.
+        if (recoveredVersion > 0 && recoveredVersion < shownVersion && !disk.hasRefusedAppend()) {
+            reportViolation(nodeName + " recovered version " + recoveredVersion + " from the disk that had synced version " + shownVersion);
+        }
         checkVersion(nodeName, catalog.getSnapshot());
         catalog.addListener(_ -> checkVersion(nodeName, catalog.getSnapshot()));
     }
@@ -85,6 +95,7 @@ public final class CatalogChecker {
     }
 
     private void checkVersion(String nodeName, CatalogState state) {
+        shownVersionsByDisk.put(world.getProcess(nodeName).getDisk(), state.getVersion());
         WireWriter writer = new WireWriter();
         state.createDelta(0).write(writer);
         byte[] content = writer.toByteArray();

@@ -35,6 +35,7 @@ public final class SimulatedDisk {
     private long lastCompletionTime;
     private int powerLossCount;
     private boolean corrupted;
+    private boolean appendRefused;
     private boolean hung;
     private @Nullable Predicate<String> failingPaths;
     private int failedSyncCount;
@@ -96,6 +97,11 @@ public final class SimulatedDisk {
     /** Returns whether the capacity is below the default. */
     public boolean isLimited() {
         return capacityBytes < DEFAULT_CAPACITY_BYTES;
+    }
+
+    /** Returns whether an append has ever failed for lack of space. */
+    public boolean hasRefusedAppend() {
+        return appendRefused;
     }
 
     public long getUsedBytes() {
@@ -290,6 +296,7 @@ public final class SimulatedDisk {
         public void append(byte[] bytes, int offset, int length) {
             // Summing the file sizes is slow, so an unlimited disk skips it.
             if (isLimited() && length > getUsableBytes()) {
+                appendRefused = true;
                 throw new UncheckedIOException(new IOException(path + ": No space left on device"));
             }
             requireOpen().append(bytes, offset, length);

@@ -47,10 +47,7 @@ final class DiskFaults {
     /** Cuts the power and flips a bit in some of the files below {@code prefix}. Returns their paths and positions. */
     List<String> damageAfterPowerLoss(SimulatedProcess node, String prefix) {
         node.powerOff();
-        SimulatedDisk disk = node.getDisk().copy();
-        List<String> damages = damageFiles(disk, prefix);
-        node.restoreDisk(disk);
-        return damages;
+        return damageFiles(node.getDisk(), prefix);
     }
 
     String drawPathPrefix() {

@@ -115,6 +115,7 @@ final class FaultInjector {
             case CRASHES_DURING_SILENCE ->
                 combineFaults(List.of(
                         silenceSources(IntStream.of(site)),
+                        startSilences(),
                         startCrashes(),
                         random.nextBoolean() ? slowWorkers() : NO_TARGET));
             case SILENT_SOURCE -> silenceSources(IntStream.of(site));
@@ -227,6 +228,17 @@ final class FaultInjector {
         nodes.forEach(node -> node.setWorkerSlowdown(factor));
         return new Fault(
                 "workers slower by a factor of " + factor, () -> nodes.forEach(node -> node.setWorkerSlowdown(1)));
+    }
+
+    private Fault startSilences() {
+        RandomGenerator siteRandom = new SplittableRandom(random.nextLong());
+        int silenceMillis = random.nextInt(2000, 8000);
+        FlappingFault silences = new FlappingFault(
+                world,
+                () -> silenceSources(IntStream.of(siteRandom.nextInt(topology.getSiteCount()))),
+                silenceMillis * Timestamps.MILLISECOND,
+                Timestamps.SECOND);
+        return new Fault(silences.startCycle() + " and others for " + silenceMillis + " ms each", silences::stopCycles);
     }
 
     private Fault startCrashes() {

@@ -65,7 +65,7 @@ public enum FaultKind {
     /** A source stays connected and holds its input back. */
     SILENT_SOURCE,
     ALL_SOURCES_SILENT,
-    /** A source is silent, and random nodes crash and restart every few seconds, in half of the cases with slow workers. */
+    /** One source is silent, others are in turn, and random nodes crash and restart every few seconds, in half of the cases with slow workers. */
     CRASHES_DURING_SILENCE,
     /** A source's clock is ahead, within {@code max_clock_skew}. */
     CLOCK_AHEAD,
@@ -94,7 +94,7 @@ public enum FaultKind {
     /** Returns whether the fault takes effect only after elections, checkpoints or a bound of the invariants. */
     boolean isSlowActing() {
         return switch (this) {
-            case HUNG_FSYNC, DAMAGE_IN_TWO_REPLICAS, VOTER_CHURN, VOTER_ROLLBACK, VOTER_DAMAGE -> true;
+            case HUNG_FSYNC, CRASHES_DURING_SILENCE, DAMAGE_IN_TWO_REPLICAS, VOTER_CHURN, VOTER_ROLLBACK, VOTER_DAMAGE -> true;
             default -> false;
         };
     }
