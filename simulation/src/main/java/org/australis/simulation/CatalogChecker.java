@@ -1,6 +1,5 @@
 package org.australis.simulation;
 
-import org.australis.testkit.SimulatedDisk;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,13 +13,14 @@ import org.australis.core.wire.WireWriter;
 import org.australis.protocol.admin.Futures;
 import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.invariant.ViolationError;
+import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 
 /**
  * Checks the catalog while the world runs. Each version has one value, on all nodes and for all time, and a read that
  * claims to be current includes every change that was acknowledged before it began. A node that restarts on the same disk has
- * the last version that it showed, or no copy: damage never passes for an earlier state.
+ * the last version that it synced, or no copy: damage never passes for an earlier state.
  */
 public final class CatalogChecker {
     private static final long READ_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
@@ -35,7 +35,7 @@ public final class CatalogChecker {
     private final SimulatedWorld world;
     private final Map<String, ReplicatedCatalog> catalogsByNode = new HashMap<>();
     private final Map<Long, Observation> observationsByVersion = new HashMap<>();
-    private final Map<SimulatedDisk, Long> shownVersionsByDisk = new HashMap<>();
+    private final Map<SimulatedDisk, Long> syncedVersionsByDisk = new HashMap<>();
     private long nextSequenceNumber;
     private long acknowledgedVersion;
 
@@ -48,13 +48,20 @@ public final class CatalogChecker {
         catalogsByNode.put(nodeName, catalog);
         SimulatedDisk disk = world.getProcess(nodeName).getDisk();
         long recoveredVersion = catalog.getSnapshot().getVersion();
-        long shownVersion = shownVersionsByDisk.getOrDefault(disk, 0L);
+        long syncedVersion = syncedVersionsByDisk.getOrDefault(disk, 0L);
+        if (recoveredVersion == 0) {
+            syncedVersionsByDisk.remove(disk);
+        }
         // A node with a full disk shows versions that it cannot store.
-        if (recoveredVersion > 0 && recoveredVersion < shownVersion && !disk.hasRefusedAppend()) {
-            reportViolation(nodeName + " recovered version " + recoveredVersion + " from the disk that had synced version " + shownVersion);
+        if (recoveredVersion > 0 && recoveredVersion < syncedVersion && !disk.hasRefusedAppend()) {
+            reportViolation(nodeName + " recovered version " + recoveredVersion
+                    + " from the disk that had synced version " + syncedVersion);
         }
         checkVersion(nodeName, catalog.getSnapshot());
-        catalog.addListener(_ -> checkVersion(nodeName, catalog.getSnapshot()));
+        catalog.addListener(_ -> {
+            syncedVersionsByDisk.put(disk, catalog.getSnapshot().getVersion());
+            checkVersion(nodeName, catalog.getSnapshot());
+        });
     }
 
     /** Submits a change through a node, unless that is down. */
@@ -95,7 +102,6 @@ public final class CatalogChecker {
     }
 
     private void checkVersion(String nodeName, CatalogState state) {
-        shownVersionsByDisk.put(world.getProcess(nodeName).getDisk(), state.getVersion());
         WireWriter writer = new WireWriter();
         state.createDelta(0).write(writer);
         byte[] content = writer.toByteArray();

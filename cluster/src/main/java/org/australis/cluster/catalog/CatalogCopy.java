@@ -48,6 +48,11 @@ final class CatalogCopy {
         return visibleState;
     }
 
+    /** Returns the latest state received, which is committed but may not be visible yet. */
+    CatalogState getReceivedState() {
+        return receivedState;
+    }
+
     /** Returns the latest version received, which may not be visible yet. */
     long getReceivedVersion() {
         return receivedState.getVersion();

@@ -139,11 +139,14 @@ public final class ReplicatedCatalog implements Catalog {
                 .thenCompose(response -> awaitVersion(response, timeoutNanos));
     }
 
-    /** Like {@link #synchronize}, but returns the local copy if the leader is unreachable or slow. */
+    /**
+     * Like {@link #synchronize}, but returns the latest state received if the leader is unreachable or slow. On a node whose
+     * fsyncs hang, that is ahead of {@link #getSnapshot}.
+     */
     public CompletableFuture<CatalogState> trySynchronize() {
         return isAvailable()
-                ? synchronize(OPTIONAL_SYNCHRONIZE_TIMEOUT_NANOS).exceptionally(error -> getSnapshot())
-                : CompletableFuture.completedFuture(getSnapshot());
+                ? synchronize(OPTIONAL_SYNCHRONIZE_TIMEOUT_NANOS).exceptionally(error -> copy.getReceivedState())
+                : CompletableFuture.completedFuture(copy.getReceivedState());
     }
 
     private CompletableFuture<SubmitResponse> submitPart(TransactionPart part, long hedgeDelayNanos) {

@@ -94,7 +94,12 @@ public enum FaultKind {
     /** Returns whether the fault takes effect only after elections, checkpoints or a bound of the invariants. */
     boolean isSlowActing() {
         return switch (this) {
-            case HUNG_FSYNC, CRASHES_DURING_SILENCE, DAMAGE_IN_TWO_REPLICAS, VOTER_CHURN, VOTER_ROLLBACK, VOTER_DAMAGE -> true;
+            case HUNG_FSYNC,
+                    CRASHES_DURING_SILENCE,
+                    DAMAGE_IN_TWO_REPLICAS,
+                    VOTER_CHURN,
+                    VOTER_ROLLBACK,
+                    VOTER_DAMAGE -> true;
             default -> false;
         };
     }

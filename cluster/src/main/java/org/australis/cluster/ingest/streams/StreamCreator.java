@@ -229,7 +229,7 @@ public final class StreamCreator {
                 .toList();
     }
 
-    /** Chooses, among the nodes that answer, a replica set for each region that has no partition of the table yet. */
+    /** Chooses, among the nodes that answer and can sync, a replica set for each region that has no partition of the table yet. */
     private CompletableFuture<List<PartitionEntry>> planPartitions(CatalogSnapshot snapshot) {
         ReplicaSetPlanner planner = new ReplicaSetPlanner(endpoint.config(), topology, snapshot);
         List<PartitionId> ids = streams.stream()
@@ -246,10 +246,20 @@ public final class StreamCreator {
         return Probes.probeNodes(
                         endpoint.rpc(),
                         candidates,
-                        new Probes.Request(ids.getFirst(), null, Term.NONE, false),
+                        new Probes.Request(ids.getFirst(), null, Term.NONE, true),
                         PROBE_TIMEOUT_NANOS)
-                .thenApply(statuses -> ids.stream()
-                        .map(id -> planner.planFirstEntry(id, statuses.keySet()))
-                        .toList());
+                .thenApply(statuses -> {
+                    // The first term needs every member, so one whose syncs hang could never be replaced.
+                    // Several disks that fail the test together are more likely slow.
+                    if (statuses.values().stream()
+                                    .filter(Probes.Status::diskStalled)
+                                    .count()
+                            == 1) {
+                        statuses.values().removeIf(Probes.Status::diskStalled);
+                    }
+                    return ids.stream()
+                            .map(id -> planner.planFirstEntry(id, statuses.keySet()))
+                            .toList();
+                });
     }
 }
