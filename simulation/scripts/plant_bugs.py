@@ -49,21 +49,21 @@ def build_copy(root):
     return os.pathsep.join(map(str, entries))
 
 
-def run_tests(root, class_path, tests):
-    """Runs tests named `Class#method`, and returns the first failure, or None if all pass."""
-    selectors = []
-    for test in tests:
-        class_name, method = test.split("#")
-        package = re.search(r"package (.*);", find_source(root, class_name).read_text())[1]
-        selectors.append(f"--select-method={package}.{class_name}#{method}")
+def run_test(root, class_path, bug):
+    """Runs the test of `bug`, on its `seeds` if it has any, and returns the first failure, or None if it passes."""
+    class_name, method = bug["test"].split("#")
+    package = re.search(r"package (.*);", find_source(root, class_name).read_text())[1]
+    selectors = [f"--select-method={package}.{class_name}#{method}"]
     command = [Path(os.environ["JAVA_HOME"], "bin/java"), "-ea", "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
+    if "seeds" in bug:
+        command.append("-DsoakSeeds=" + ",".join(map(str, bug["seeds"])))
     command += ["-cp", class_path, "org.junit.platform.console.ConsoleLauncher", "execute", "--details=summary", "--fail-fast"]
     result = subprocess.run(command + selectors, capture_output=True, text=True, timeout=TEST_TIMEOUT_SECONDS, check=False)
     if result.returncode == 0:
         return None
     failure = re.search(r"=> (.*?)\n +[\w.$/]+\(\w+\.java", result.stdout, re.DOTALL)
     if failure is None:
-        sys.exit(f"cannot run {tests}:\n{result.stderr}")
+        sys.exit(f"cannot run {bug['test']}:\n{result.stderr}")
     return " ".join(failure[1].split())[:200]
 
 
@@ -73,7 +73,7 @@ def run_with_bug(root, class_path, bug):
         source = Path(directory, Path(bug["file"]).name + ".java")
         source.write_text(plant_bug(root, bug))
         subprocess.run([Path(os.environ["JAVA_HOME"], "bin/javac"), "-proc:none", "-cp", class_path, "-d", directory, source], check=True)
-        return run_tests(root, directory + os.pathsep + class_path, [bug["test"]])
+        return run_test(root, directory + os.pathsep + class_path, bug)
 
 
 def main():
@@ -94,7 +94,7 @@ def main():
 
         def check_bug(name):
             bug = bugs[name]
-            if failure := run_tests(root, class_path, [bug["test"]]):
+            if failure := run_test(root, class_path, bug):
                 verdict = "FAILS WITHOUT THE BUG"
             else:
                 failure = run_with_bug(root, class_path, bug)

@@ -78,6 +78,11 @@ public enum FaultKind {
     /** The faults of processes, links and whole disks, and the statements. */
     public static final List<FaultKind> BASIC = List.copyOf(EnumSet.range(CRASH, QUERY_DROP));
 
+    /** Returns the relative frequency of the draw. A fault that aims at a narrow race needs more attempts. */
+    int getWeight() {
+        return this == CRASHES_DURING_SILENCE ? 3 : 1;
+    }
+
     /** Returns whether the fault destroys synced data. */
     boolean losesData() {
         return switch (this) {

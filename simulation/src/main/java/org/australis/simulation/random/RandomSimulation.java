@@ -1,6 +1,7 @@
 package org.australis.simulation.random;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -140,8 +141,11 @@ public final class RandomSimulation {
     private void runEpisode(FaultInjector injector) {
         long durationNanos = 0;
         boolean erasesDisk = false;
+        List<FaultKind> weightedKinds = faultKinds.stream()
+                .flatMap(kind -> Collections.nCopies(kind.getWeight(), kind).stream())
+                .toList();
         for (int faultCount = RandomQueries.pickElement(random, List.of(1, 1, 2, 3)); faultCount > 0; faultCount--) {
-            FaultKind kind = RandomQueries.pickElement(random, faultKinds);
+            FaultKind kind = RandomQueries.pickElement(random, weightedKinds);
             if (kind.losesData() && (erasesDisk || hasLatentDamage)) {
                 continue;
             }

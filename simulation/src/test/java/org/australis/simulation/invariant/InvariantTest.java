@@ -9,6 +9,7 @@ import java.util.Set;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.Simulation;
+import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.history.SubscriberHistory.Receipt;
@@ -84,6 +85,35 @@ class InvariantTest {
                 .values();
         values.set(1, (Long) values.get(1) + 1);
         assertViolation("Stall", "any subset");
+    }
+
+    @Test
+    void standstillAroundAHungDiskViolatesProgress() {
+        ClusterSample healthy = history.samples().lastEntry().getValue();
+        history.samples()
+                .replaceAll((_, _) -> new ClusterSample(
+                        healthy.activeProcesses(),
+                        healthy.liveProcesses(),
+                        Set.of(),
+                        healthy.componentIds(),
+                        Set.of(),
+                        healthy.catalog(),
+                        Set.of("r2-n1"),
+                        false));
+        assertThat(Invariant.checkAll(history))
+                .noneMatch(violation -> violation.invariant().equals("Progress"));
+        receipts.replaceAll(receipt -> delay(receipt, 60 * SECOND));
+        assertViolation("Progress", "the hung disk of [r2-n1]");
+    }
+
+    @Test
+    void lateStatusDoesNotHideAnUntrueRow() {
+        receipts.removeIf(receipt -> receipt.event() instanceof QueryEvent.Status);
+        doubleCountedTentativeRowViolatesStall();
+        assertThat(Invariant.checkAll(history))
+                .extracting(Violation::severity)
+                .startsWith(Violation.Severity.SAFETY)
+                .endsWith(Violation.Severity.LATENESS);
     }
 
     @Test

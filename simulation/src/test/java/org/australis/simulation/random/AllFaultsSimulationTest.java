@@ -1,0 +1,33 @@
+package org.australis.simulation.random;
+
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.australis.simulation.invariant.Violation.Severity;
+import org.australis.simulation.invariant.ViolationError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the seeds of {@code australis soak}, with every fault kind and small capacities. {@code -DsoakSeeds=A,B} selects
+ * others. About 2% of such seeds are late (docs/simulation.md), so only {@link RandomSimulationTest} rejects lateness.
+ */
+class AllFaultsSimulationTest {
+    static LongStream listSeeds() {
+        String seeds = System.getProperty("soakSeeds");
+        return seeds == null
+                ? LongStream.rangeClosed(1, 24)
+                : Stream.of(seeds.split(",")).mapToLong(Long::parseLong);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void noRowIsWrongOrLostAndNothingStallsForGood(long seed) {
+        try {
+            new RandomSimulation(seed, FaultKind.ALL, true).run();
+        } catch (AssertionError failure) {
+            if (ViolationError.findSeverity(failure) != Severity.LATENESS) {
+                throw failure;
+            }
+        }
+    }
+}
