@@ -7,9 +7,28 @@ import java.util.List;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
+import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 
 class DamagedTailTest {
+    @Test
+    void laggingReplicaComputesTheSpanThatIsDamagedAtItsPeer() {
+        Simulation simulation = new Simulation(1, new Topology(3, 2, 1), List.of(Scenarios.EVENTS));
+        List<String> replicas = simulation.getCluster().listReplicas(Scenarios.EVENTS.name(), -1);
+        SimulatedDisk disk = Scenarios.getNode(simulation, replicas.getFirst()).getDisk();
+        SimulatedProcess laggingReplica = Scenarios.getNode(simulation, replicas.getLast());
+        simulation.runFor(10 * SECOND);
+        laggingReplica.crash();
+        simulation.runFor(20 * SECOND);
+        damageLastFile(disk, "fragments/", "/output-0/stable/");
+
+        laggingReplica.restart();
+        laggingReplica.delayBackground(8 * SECOND);
+        simulation.runFor(10 * SECOND);
+
+        simulation.verify();
+    }
+
     @Test
     void runningPrimaryThatCannotReadAnUncommittedEntryForABackupIsRepaired() {
         Simulation simulation = new Simulation(1, new Topology(3, 2, 1), List.of(Scenarios.EVENTS));
@@ -18,14 +37,19 @@ class DamagedTailTest {
         SimulatedDisk disk = Scenarios.getNode(simulation, primary).getDisk();
         simulation.getNetwork().isolate("r2");
         simulation.runFor(5 * SECOND);
-        String path = disk.listFiles().stream()
-                .filter(name -> name.startsWith("ingest/events@r2/") && name.contains("/log/"))
-                .toList()
-                .getLast();
-        disk.corruptFile(path, disk.getFileSize(path) - 1);
+        String path = damageLastFile(disk, "ingest/events@r2/", "/log/");
 
         simulation.verify();
 
         assertThat(disk.listFiles()).contains(path + ".damaged");
+    }
+
+    private static String damageLastFile(SimulatedDisk disk, String prefix, String pathPart) {
+        String path = disk.listFiles().stream()
+                .filter(name -> name.startsWith(prefix) && name.contains(pathPart))
+                .toList()
+                .getLast();
+        disk.corruptFile(path, disk.getFileSize(path) - 1);
+        return path;
     }
 }

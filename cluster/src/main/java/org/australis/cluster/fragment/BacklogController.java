@@ -93,6 +93,11 @@ final class BacklogController {
         postponesFetches = true;
         inputs.setFetchPostponed(true);
         inputs.skipTo(newCursor);
+        endStandby();
+    }
+
+    /** Redoes the backlog here, until the replica has again been behind for long. */
+    void endStandby() {
         role.recordCurrent(endpoint.monotonicNanos());
     }
 

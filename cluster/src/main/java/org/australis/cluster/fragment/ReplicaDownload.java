@@ -33,6 +33,7 @@ final class ReplicaDownload implements SessionHandler {
     private final StageReplica replica;
     private final List<Feed> outputs;
     private final ReplicaUpload.Request request;
+    private final boolean canRedo;
     private final long startNanos;
     private final Session session;
     private final WireWriter checkpointBytes = new WireWriter();
@@ -40,7 +41,10 @@ final class ReplicaDownload implements SessionHandler {
     private @Nullable Checkpoint checkpoint;
     private int outputIndex;
 
-    ReplicaDownload(Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request) {
+    /** {@code canRedo} is whether the copy only saves work, because the replica has the state and input to do it. */
+    ReplicaDownload(
+            Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request, boolean canRedo) {
+        this.canRedo = canRedo;
         this.endpoint = endpoint;
         this.replica = replica;
         this.request = request;
@@ -105,8 +109,13 @@ final class ReplicaDownload implements SessionHandler {
         if (message instanceof FeedMessage.Data data) {
             outputs.get(outputIndex).accept(data.segment(), false);
         } else if (message instanceof FeedMessage.Damaged damaged) {
-            // The next attempt continues after the span, which is then repaired like any other.
-            outputs.get(outputIndex).skipDamagedSpan(damaged.end());
+            if (canRedo) {
+                // This replica may be the only one that can still compute the span.
+                replica.resumeRedo();
+            } else {
+                // The next attempt continues after the span, which is then repaired like any other.
+                outputs.get(outputIndex).skipDamagedSpan(damaged.end());
+            }
             abort();
         } else if (outputs.get(outputIndex).getStableFrontier() < copy.cursor()) {
             abort();

@@ -66,7 +66,8 @@ final class ReplicaRecovery {
                         endpoint,
                         replica,
                         downloadPeer,
-                        new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds));
+                        new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds),
+                        redoPeer != null && !isInputTrimmed && !isDropped);
             }
         }
     }

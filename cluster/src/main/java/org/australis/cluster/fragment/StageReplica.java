@@ -256,6 +256,13 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         repairer.scrubOutput();
     }
 
+    /** Stops waiting for a peer's redo. */
+    void resumeRedo() {
+        if (backlog != null) {
+            backlog.endStandby();
+        }
+    }
+
     OutputDigest getDigest() {
         return output.getDigest();
     }
