@@ -9,15 +9,18 @@ import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamagedTailTest {
-    @Test
-    void laggingReplicaComputesTheSpanThatIsDamagedAtItsPeer() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void laggingReplicaComputesTheSpanThatIsDamagedAtItsPeer(boolean hasCheckpoint) {
         Simulation simulation = new Simulation(1, new Topology(3, 2, 1), List.of(Scenarios.EVENTS));
         List<String> replicas = simulation.getCluster().listReplicas(Scenarios.EVENTS.name(), -1);
         SimulatedDisk disk = Scenarios.getNode(simulation, replicas.getFirst()).getDisk();
         SimulatedProcess laggingReplica = Scenarios.getNode(simulation, replicas.getLast());
-        simulation.runFor(10 * SECOND);
+        simulation.runFor(hasCheckpoint ? 10 * SECOND : 0);
         laggingReplica.crash();
         simulation.runFor(20 * SECOND);
         damageLastFile(disk, "fragments/", "/output-0/stable/");

@@ -38,7 +38,7 @@ public final class SourceSender {
     private static final long DESCRIBE_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
     /** Without a primary for this long, the members that the sender knows may all have been replaced. */
     private static final long MEMBER_REFRESH_NANOS = 3 * Timestamps.SECOND;
-    /** The node that describes the table may have a stale catalog, so an unknown stream is refused only after this. */
+    /** A stream may be created just after its first segment, so an unknown one is refused only after this. */
     private static final long UNKNOWN_STREAM_NANOS = 2 * Timestamps.SECOND;
 
     /** A call to a node that has just failed takes seconds to time out, and segments cannot wait for that. */
@@ -253,9 +253,9 @@ public final class SourceSender {
                 description -> {
                     description.streams().forEach(stream -> regionsByStream.put(stream.name(), stream.region()));
                     membersByRegion = description.membersByRegion();
-                    finishDescription(startNanos, null);
+                    finishDescription(startNanos, null, description.mayBeStale());
                 },
-                error -> finishDescription(startNanos, error));
+                error -> finishDescription(startNanos, error, false));
     }
 
     private void postponeDescription() {
@@ -263,7 +263,7 @@ public final class SourceSender {
         nextMemberRefreshNanos = endpoint.monotonicNanos() + MEMBER_REFRESH_NANOS;
     }
 
-    private void finishDescription(long startNanos, @Nullable AustralisException error) {
+    private void finishDescription(long startNanos, @Nullable AustralisException error, boolean mayBeStale) {
         pendingDescriptionCount--;
         postponeDescription();
         if (closed) {
@@ -284,7 +284,7 @@ public final class SourceSender {
         for (PendingSegment segment : List.copyOf(unroutedSegments.values())) {
             if (segment.future.isDone() || tryRoute(segment)) {
                 unroutedSegments.remove(segment.id);
-            } else if (segment.getAgeNanos(startNanos) >= UNKNOWN_STREAM_NANOS) {
+            } else if (!mayBeStale && segment.getAgeNanos(startNanos) >= UNKNOWN_STREAM_NANOS) {
                 segment.complete(
                         error != null
                                 ? error

@@ -136,6 +136,7 @@ public final class AdminService {
 
     private CompletableFuture<TableDescription> describeTable(NameRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
+        long requestNanos = endpoint.monotonicNanos();
         return CatalogLookup.readSnapshotWith(catalog, TableEntry.KIND, name).thenApply(snapshot -> {
             TableEntry table = snapshot.get(TableEntry.KIND, name);
             Map<String, List<String>> membersByRegion = new TreeMap<>();
@@ -149,7 +150,8 @@ public final class AdminService {
                                     stream.name(), stream.site(), stream.region(), stream.start()))
                             .toList(),
                     membersByRegion,
-                    endpoint.environment().clock().wallNanos());
+                    endpoint.environment().clock().wallNanos(),
+                    !catalog.isSynchronizedSince(requestNanos));
         });
     }
 

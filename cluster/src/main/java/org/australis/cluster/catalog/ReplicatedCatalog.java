@@ -44,6 +44,7 @@ public final class ReplicatedCatalog implements Catalog {
     private final WatchSelector watches;
     private final CatalogPublisher publisher;
     private List<String> voters = List.of();
+    private long synchronizedNanos = Long.MIN_VALUE;
 
     /** Reads the copy on disk. */
     public ReplicatedCatalog(Endpoint endpoint) {
@@ -119,6 +120,7 @@ public final class ReplicatedCatalog implements Catalog {
      * UNAVAILABLE if the leader does not answer within the timeout.
      */
     public CompletableFuture<CatalogState> synchronize(long timeoutNanos) {
+        long startNanos = endpoint.monotonicNanos();
         Set<String> targets = new LinkedHashSet<>(watches.listSourcesWithLeader());
         targets.retainAll(voters);
         targets.addAll(watches.listLeaders());
@@ -136,7 +138,16 @@ public final class ReplicatedCatalog implements Catalog {
                                                 new VersionRequest(false),
                                                 timeoutNanos)),
                         "the catalog has no reachable leader")
-                .thenCompose(response -> awaitVersion(response, timeoutNanos));
+                .thenCompose(response -> awaitVersion(response, timeoutNanos))
+                .thenApply(snapshot -> {
+                    synchronizedNanos = Math.max(synchronizedNanos, startNanos);
+                    return snapshot;
+                });
+    }
+
+    /** Returns whether the copy is known to include every transaction acknowledged before a monotonic time. */
+    public boolean isSynchronizedSince(long timeNanos) {
+        return synchronizedNanos >= timeNanos;
     }
 
     /**

@@ -41,7 +41,7 @@ final class ReplicaDownload implements SessionHandler {
     private @Nullable Checkpoint checkpoint;
     private int outputIndex;
 
-    /** {@code canRedo} is whether the copy only saves work, because the replica has the state and input to do it. */
+    /** {@code canRedo} is whether the copy only saves work, because the replica has the input to do it. */
     ReplicaDownload(
             Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request, boolean canRedo) {
         this.canRedo = canRedo;

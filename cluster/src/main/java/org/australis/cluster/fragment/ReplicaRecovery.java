@@ -67,7 +67,7 @@ final class ReplicaRecovery {
                         replica,
                         downloadPeer,
                         new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds),
-                        redoPeer != null && !isInputTrimmed && !isDropped);
+                        !isInputTrimmed && !isDropped);
             }
         }
     }

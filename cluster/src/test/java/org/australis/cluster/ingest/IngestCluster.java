@@ -211,7 +211,8 @@ final class IngestCluster {
                                 stream.name(), stream.site(), stream.region(), stream.start()))
                         .toList(),
                 membersByRegion,
-                0);
+                0,
+                false);
     }
 
     private boolean reachesCatalog(String node) {

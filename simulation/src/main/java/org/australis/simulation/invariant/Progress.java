@@ -19,8 +19,8 @@ import org.australis.simulation.workload.Row;
  * hang. The checks of the finished run see neither, because the disk is released and the streams are closed by then.
  */
 public final class Progress implements Invariant {
-    /** How long after the last fault a standstill counts as permanent. */
-    public static final long TIMEOUT_NANOS = 60 * Timestamps.SECOND;
+    /** How long after the last fault a standstill counts as permanent. A standby replica may wait 300 s for a slow redo. */
+    public static final long TIMEOUT_NANOS = 360 * Timestamps.SECOND;
 
     private static final int TIMEOUT_TICKS = (int) (TIMEOUT_NANOS / InputData.TICK_NANOS);
     private static final int BOUND_TICKS = (int) (Correction.BOUND_NANOS / InputData.TICK_NANOS);

@@ -185,6 +185,9 @@ public final class Member {
     public void poll() {
         replica.measureDiskSpace();
         replica.syncMonitor.updateLag(peers.findMinSyncNanos(), replica.endpoint.monotonicNanos());
+        if (replica.syncMonitor.isOutdated(peers.findMaxLagNanos(), replica.endpoint.monotonicNanos())) {
+            replica.flush(() -> {});
+        }
         if (ownTerm != null && replica.isDiskStalled()) {
             LOG.warn(
                     "Resigning from term {} of {}: the syncs of this node have stopped",

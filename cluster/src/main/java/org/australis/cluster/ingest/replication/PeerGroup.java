@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.session.TrafficClass;
 import org.australis.protocol.source.Term;
@@ -82,12 +83,24 @@ final class PeerGroup {
 
     /** Returns the shortest duration of a sync that a connected member has reported. */
     OptionalLong findMinSyncNanos() {
+        return streamConnectedHeartbeats()
+                .mapToLong(PeerMessage.Heartbeat::syncNanos)
+                .min();
+    }
+
+    /** Returns the longest lag that a connected member has reported, or 0. */
+    long findMaxLagNanos() {
+        return streamConnectedHeartbeats()
+                .mapToLong(PeerMessage.Heartbeat::lagNanos)
+                .max()
+                .orElse(0);
+    }
+
+    private Stream<PeerMessage.Heartbeat> streamConnectedHeartbeats() {
         return peers.entrySet().stream()
                 .filter(peer -> getDisconnectionNanos(peer.getKey()) <= SetChanger.MAX_SILENCE_NANOS)
                 .map(peer -> peer.getValue().lastHeartbeat)
-                .filter(Objects::nonNull)
-                .mapToLong(PeerMessage.Heartbeat::syncNanos)
-                .min();
+                .filter(Objects::nonNull);
     }
 
     /** Returns whether every other member has reported a commit in {@code term} and a complete history. */

@@ -65,6 +65,11 @@ final class SyncMonitor {
                 && getPendingNanos(now) > LAG_FACTOR * peerSyncNanos.getAsLong() + transferNanos;
     }
 
+    /** Returns whether a peer lags behind a measurement from before its lag began, so that a new sync must replace it. */
+    boolean isOutdated(long peerLagNanos, long now) {
+        return peerLagNanos > 0 && pendingCount == 0 && now - roundStartNanos > peerLagNanos;
+    }
+
     /** Returns for how long this copy has been lagging without interruption, or 0. */
     long getLagNanos(long now) {
         return lagging ? now - lagStartNanos : 0;
