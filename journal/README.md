@@ -75,6 +75,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [silent-sources](silent-sources.md) | Connected sources that send nothing |
 | [silent-wrong-values](silent-wrong-values.md) | Wide decimals, numbers in `set`, later headers, and stored plans |
 | [simulation](simulation.md) | Whole-cluster simulation |
+| [simulation-gaps](simulation-gaps.md) | Why 141,857 seeds missed 22 faults |
 | [sliced-oracle](sliced-oracle.md) | The gate of a ten-minute run |
 | [soak](soak.md) | Driving the soak's violations down |
 | [source-spool](source-spool.md) | A source that survives its own crash |

@@ -79,6 +79,10 @@ class InvariantTest {
 
     @Test
     void doubleCountedTentativeRowViolatesStall() {
+        assertDoubleCountIsFound();
+    }
+
+    private void assertDoubleCountIsFound() {
         List<Object> values = findFirstWithRows(receipts, QueryEvent.Tentative.class)
                 .rows()
                 .getFirst()
@@ -109,7 +113,7 @@ class InvariantTest {
     @Test
     void lateStatusDoesNotHideAnUntrueRow() {
         receipts.removeIf(receipt -> receipt.event() instanceof QueryEvent.Status);
-        doubleCountedTentativeRowViolatesStall();
+        assertDoubleCountIsFound();
         assertThat(Invariant.checkAll(history))
                 .extracting(Violation::severity)
                 .startsWith(Violation.Severity.SAFETY)
