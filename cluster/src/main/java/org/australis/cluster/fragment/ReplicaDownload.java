@@ -33,7 +33,6 @@ final class ReplicaDownload implements SessionHandler {
     private final StageReplica replica;
     private final List<Feed> outputs;
     private final ReplicaUpload.Request request;
-    private final boolean canRedo;
     private final long startNanos;
     private final Session session;
     private final WireWriter checkpointBytes = new WireWriter();
@@ -41,10 +40,7 @@ final class ReplicaDownload implements SessionHandler {
     private @Nullable Checkpoint checkpoint;
     private int outputIndex;
 
-    /** {@code canRedo} is whether the copy only saves work, because the replica has the input to do it. */
-    ReplicaDownload(
-            Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request, boolean canRedo) {
-        this.canRedo = canRedo;
+    ReplicaDownload(Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request) {
         this.endpoint = endpoint;
         this.replica = replica;
         this.request = request;
@@ -109,10 +105,8 @@ final class ReplicaDownload implements SessionHandler {
         if (message instanceof FeedMessage.Data data) {
             outputs.get(outputIndex).accept(data.segment(), false);
         } else if (message instanceof FeedMessage.Damaged damaged) {
-            if (canRedo) {
-                // This replica may be the only one that can still compute the span.
-                replica.resumeRedo();
-            } else {
+            // This replica may be the only one that can still compute the span.
+            if (!replica.tryResumeRedo()) {
                 // The next attempt continues after the span, which is then repaired like any other.
                 outputs.get(outputIndex).skipDamagedSpan(damaged.end());
             }

@@ -66,8 +66,7 @@ final class ReplicaRecovery {
                         endpoint,
                         replica,
                         downloadPeer,
-                        new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds),
-                        !isInputTrimmed && !isDropped);
+                        new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds));
             }
         }
     }

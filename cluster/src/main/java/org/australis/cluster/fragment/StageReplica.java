@@ -256,11 +256,15 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         repairer.scrubOutput();
     }
 
-    /** Stops waiting for a peer's redo. */
-    void resumeRedo() {
+    /** Stops waiting for a peer's redo. Returns false if this replica cannot get the input for its own. */
+    boolean tryResumeRedo() {
+        if (query.getEntry().dropped() || (inputs != null && inputs.isTrimmedEverywhere())) {
+            return false;
+        }
         if (backlog != null) {
             backlog.endStandby();
         }
+        return true;
     }
 
     OutputDigest getDigest() {
