@@ -93,3 +93,4 @@ One file per design decision: the problem, the options, the measurements and wha
 | [why-a-cluster](why-a-cluster.md) | Why a cluster |
 | [why-a-new-engine](why-a-new-engine.md) | Why not an existing engine |
 | [window-aggregation](window-aggregation.md) | Window aggregation, top-N, OVER and sessions |
+| [write-behind](write-behind.md) | File calls and name lookups off the event loop |

@@ -7,35 +7,46 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import org.australis.core.io.Clock;
 import org.jspecify.annotations.Nullable;
 
-/** Runs fsync on helper threads, and remembers the directories whose own entries are durable. */
+/**
+ * Runs fsync on helper threads, and remembers the directories whose own entries are durable. Each top-level directory has
+ * its own threads, so that the syncs of the catalog and of ingest never queue behind checkpoints.
+ */
 final class DiskSyncer implements AutoCloseable {
     private static final int THREAD_COUNT = 4;
 
-    private final NettyEventLoop loop;
+    private final StorageThread thread;
     private final Path root;
-    private final ExecutorService pool;
+    private final String name;
+    private final Map<Path, ExecutorService> poolsByDirectory = new HashMap<>();
+    private final Clock clock = new SystemClock();
+    private final LongAdder syncCount = new LongAdder();
+    private final LongAdder syncNanos = new LongAdder();
     /** Replaced by a new set on invalidation, so that a sync in progress cannot add a stale directory. */
     private Set<Path> durableDirectories = new HashSet<>();
 
-    DiskSyncer(NettyEventLoop loop, Path root, String name) {
-        this.loop = loop;
+    DiskSyncer(StorageThread thread, Path root, String name) {
+        this.thread = thread;
         this.root = root;
-        pool = ThreadPools.createPool(name + "-sync", THREAD_COUNT);
+        this.name = name;
     }
 
     /**
      * Syncs the content of {@code channel}, if any, and the directory entries that lead to each of {@code paths}. The
-     * callback runs on the loop. A failure stops the loop instead.
+     * callback runs on the storage's thread. A failure stops the loop instead. {@code filePath} selects the threads.
      */
-    void sync(@Nullable FileChannel channel, List<Path> paths, Runnable callback) {
+    void sync(Path filePath, @Nullable FileChannel channel, List<Path> paths, Runnable callback) {
         Set<Path> directories = new LinkedHashSet<>();
         List<Path> newDurableDirectories = new ArrayList<>();
         for (Path path : paths) {
@@ -48,7 +59,8 @@ final class DiskSyncer implements AutoCloseable {
             }
         }
         Set<Path> cache = durableDirectories;
-        pool.execute(() -> {
+        selectPool(filePath).execute(() -> {
+            long startNanos = clock.monotonicNanos();
             try {
                 if (channel != null) {
                     channel.force(false);
@@ -56,14 +68,17 @@ final class DiskSyncer implements AutoCloseable {
                 for (Path directory : directories) {
                     syncDirectory(directory);
                 }
-                loop.post(() -> {
+                syncNanos.add(clock.monotonicNanos() - startNanos);
+                syncCount.increment();
+                thread.executor().execute(() -> {
                     cache.addAll(newDurableDirectories);
                     callback.run();
                 });
             } catch (IOException exception) {
-                loop.fail(new UncheckedIOException("fsync failed in " + root + ": " + exception, exception));
+                thread.failureHandler()
+                        .accept(new UncheckedIOException("fsync failed in " + root + ": " + exception, exception));
             } catch (RuntimeException | Error error) {
-                loop.fail(error);
+                thread.failureHandler().accept(error);
             }
         });
     }
@@ -76,7 +91,20 @@ final class DiskSyncer implements AutoCloseable {
     /** Waits for the syncs in progress. */
     @Override
     public void close() {
-        pool.close();
+        poolsByDirectory.values().forEach(ExecutorService::close);
+    }
+
+    long getSyncCount() {
+        return syncCount.sum();
+    }
+
+    long getSyncNanos() {
+        return syncNanos.sum();
+    }
+
+    private ExecutorService selectPool(Path filePath) {
+        Path directory = getParent(filePath).equals(root) ? root : root.resolve(filePath.getName(root.getNameCount()));
+        return poolsByDirectory.computeIfAbsent(directory, _ -> ThreadPools.createPool(name + "-sync", THREAD_COUNT));
     }
 
     static void syncDirectory(Path directory) throws IOException {

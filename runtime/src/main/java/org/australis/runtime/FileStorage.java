@@ -17,20 +17,20 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 
-/** Storage in a directory of the file system. The directory is created on first use, for its owner only. */
+/** Storage whose calls block on the file system, except syncs. Its directory is created on first use, for its owner only. */
 final class FileStorage implements Storage, AutoCloseable {
     private final Path root;
-    private final NettyEventLoop loop;
+    private final StorageThread thread;
     private final DiskSyncer syncer;
     /** The open files that still have a path. */
     private final Map<Path, OpenFile> filesByPath = new HashMap<>();
 
     private final Set<OpenFile> openFiles = new HashSet<>();
 
-    FileStorage(Path root, NettyEventLoop loop, String name) {
+    FileStorage(Path root, StorageThread thread, String name) {
         this.root = root.toAbsolutePath().normalize();
-        this.loop = loop;
-        syncer = new DiskSyncer(loop, this.root, name);
+        this.thread = thread;
+        syncer = new DiskSyncer(thread, this.root, name);
     }
 
     @Override
@@ -40,7 +40,7 @@ final class FileStorage implements Storage, AutoCloseable {
         if (file == null) {
             try {
                 Directories.createPrivate(DiskSyncer.getParent(absolutePath));
-                file = new OpenFile(absolutePath, loop, syncer, this::release);
+                file = new OpenFile(absolutePath, thread.executor(), syncer, this::release);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot open " + absolutePath, exception);
             }
@@ -116,7 +116,7 @@ final class FileStorage implements Storage, AutoCloseable {
                 filesByPath.put(newPath, file);
             }
         }
-        syncer.sync(null, List.of(targetPath, sourcePath), callback);
+        syncer.sync(targetPath, null, List.of(targetPath, sourcePath), callback);
     }
 
     @Override
@@ -128,7 +128,11 @@ final class FileStorage implements Storage, AutoCloseable {
         return directory.toFile().getUsableSpace();
     }
 
-    /** Call it after the loop has stopped. */
+    DiskSyncer getSyncer() {
+        return syncer;
+    }
+
+    /** Call it after the storage's thread has stopped. */
     @Override
     public void close() {
         syncer.close();
@@ -140,7 +144,7 @@ final class FileStorage implements Storage, AutoCloseable {
         openFiles.remove(file);
     }
 
-    private Path resolve(String path) {
+    Path resolve(String path) {
         Path absolutePath = root.resolve(path).normalize();
         if (!absolutePath.startsWith(root)) {
             throw AustralisException.invalid("path '" + path + "' is outside the data directory");

@@ -14,7 +14,7 @@ public final class LockedStorage implements AutoCloseable {
     LockedStorage(Path directory, NettyEventLoop loop, Predicate<LockedStorage> unregisterAction) {
         this.unregisterAction = unregisterAction;
         lock = DirectoryLock.acquire(directory);
-        storage = new FileStorage(directory, loop, "spool");
+        storage = new FileStorage(directory, new StorageThread(loop), "spool");
     }
 
     public Storage getStorage() {

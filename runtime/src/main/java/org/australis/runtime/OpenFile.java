@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.australis.core.io.Storage;
 
@@ -22,7 +23,7 @@ final class OpenFile {
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
     private final FileChannel channel;
-    private final NettyEventLoop loop;
+    private final Executor executor;
     private final DiskSyncer syncer;
     private final Consumer<OpenFile> releaseListener;
     private Path path;
@@ -34,9 +35,9 @@ final class OpenFile {
     private boolean syncing;
     private List<Runnable> pendingCallbacks = new ArrayList<>();
 
-    OpenFile(Path path, NettyEventLoop loop, DiskSyncer syncer, Consumer<OpenFile> releaseListener) throws IOException {
+    OpenFile(Path path, Executor executor, DiskSyncer syncer, Consumer<OpenFile> releaseListener) throws IOException {
         this.path = path;
-        this.loop = loop;
+        this.executor = executor;
         this.syncer = syncer;
         this.releaseListener = releaseListener;
         channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -66,6 +67,17 @@ final class OpenFile {
         }
     }
 
+    static void readAt(FileChannel channel, long position, byte[] target, int offset, int length) throws IOException {
+        for (int done = 0; done < length; ) {
+            ByteBuffer buffer = ByteBuffer.wrap(target, offset + done, Math.min(length - done, MAX_TRANSFER_BYTES));
+            int count = channel.read(buffer, position + done);
+            if (count < 0) {
+                throw new EOFException("the file has " + channel.size() + " bytes");
+            }
+            done += count;
+        }
+    }
+
     private void writeAt(long position, byte[] bytes, int offset, int length) throws IOException {
         for (int done = 0; done < length; ) {
             int count = Math.min(length - done, MAX_TRANSFER_BYTES);
@@ -87,14 +99,14 @@ final class OpenFile {
         List<Runnable> callbacks = pendingCallbacks;
         pendingCallbacks = new ArrayList<>();
         if (!contentDirty && !pathDirty) {
-            callbacks.forEach(loop::execute);
+            callbacks.forEach(executor::execute);
             startSync();
             return;
         }
         syncing = true;
-        syncer.sync(contentDirty ? channel : null, pathDirty ? List.of(path) : List.of(), () -> {
+        syncer.sync(path, contentDirty ? channel : null, pathDirty ? List.of(path) : List.of(), () -> {
             syncing = false;
-            callbacks.forEach(loop::execute);
+            callbacks.forEach(executor::execute);
             startSync();
         });
         contentDirty = false;
@@ -140,15 +152,7 @@ final class OpenFile {
         public void read(long position, byte[] target, int offset, int length) {
             requireOpen();
             try {
-                for (int done = 0; done < length; ) {
-                    ByteBuffer buffer =
-                            ByteBuffer.wrap(target, offset + done, Math.min(length - done, MAX_TRANSFER_BYTES));
-                    int count = channel.read(buffer, position + done);
-                    if (count < 0) {
-                        throw new EOFException("the file has " + channel.size() + " bytes");
-                    }
-                    done += count;
-                }
+                readAt(channel, position, target, offset, length);
             } catch (IOException exception) {
                 throw new UncheckedIOException(
                         "cannot read " + length + " bytes at position " + position + " of " + path, exception);

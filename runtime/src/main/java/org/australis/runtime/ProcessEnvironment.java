@@ -1,18 +1,22 @@
 package org.australis.runtime;
 
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.Storage;
 import org.australis.runtime.security.TlsContext;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class ProcessEnvironment implements AutoCloseable {
     private final NettyEventLoop loop;
     private final Environment environment;
+    private final @Nullable WriteBehindStorage nodeStorage;
     private final CompletableFuture<Void> termination;
     private final Set<CompletableFuture<?>> pendingResults = ConcurrentHashMap.newKeySet();
     private final Set<LockedStorage> openStorages = ConcurrentHashMap.newKeySet();
@@ -38,11 +43,30 @@ public final class ProcessEnvironment implements AutoCloseable {
             Runnable releaseDirectory) {
         Clock clock = new SystemClock();
         loop = new NettyEventLoop(identity.name(), clock);
-        FileStorage storage = new FileStorage(dataDirectory, loop, identity.name());
+        Storage storage;
+        Runnable closeStorage;
+        if (identity.isNode()) {
+            nodeStorage = new WriteBehindStorage(
+                    dataDirectory,
+                    new StorageThread(loop),
+                    identity.name(),
+                    clock,
+                    WriteBehindStorage.Limits.deriveFromHeap(Capacities.DEFAULT.heapBytes()),
+                    UnaryOperator.identity());
+            storage = nodeStorage;
+            closeStorage = nodeStorage::close;
+        } else {
+            FileStorage clientStorage = new FileStorage(dataDirectory, new StorageThread(loop), identity.name());
+            nodeStorage = null;
+            storage = clientStorage;
+            closeStorage = clientStorage::close;
+        }
+        HostResolver resolver = new HostResolver(
+                config.nodes().stream().map(ClusterConfig.Node::host).toList(), InetAddress::getAllByName);
         environment = new Environment(
                 clock,
                 loop,
-                new TcpTransport(loop, config, identity),
+                new TcpTransport(loop, config, identity, resolver),
                 storage,
                 bootMemory,
                 new SecureRandom(),
@@ -50,7 +74,8 @@ public final class ProcessEnvironment implements AutoCloseable {
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);
             List.copyOf(openStorages).forEach(LockedStorage::close);
-            storage.close();
+            resolver.close();
+            closeStorage.run();
             releaseDirectory.run();
         });
         loop.start();
@@ -106,6 +131,11 @@ public final class ProcessEnvironment implements AutoCloseable {
 
     public LoopStatistics getLoopStatistics() {
         return loop.getStatistics();
+    }
+
+    /** Only a node has these. */
+    public StorageStatistics getStorageStatistics() {
+        return Objects.requireNonNull(nodeStorage).getStatistics();
     }
 
     public boolean isLoopThread() {

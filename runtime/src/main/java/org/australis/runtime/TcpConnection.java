@@ -53,6 +53,11 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
         handler = newHandler;
     }
 
+    /** Sets the channel that {@link #close} closes. Attach it once it has connected, since a handler joins only one. */
+    void setPendingChannel(Channel newChannel) {
+        channel = newChannel;
+    }
+
     void attach(Channel newChannel) {
         channel = newChannel;
         newChannel.pipeline().addLast(decoder, this);

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.sql.Connection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,7 +36,7 @@ final class TcpTransport implements Transport {
 
     private static final int MAX_INBOUND_CONNECTION_COUNT = 8192;
 
-    private final HostResolver resolver = new HostResolver();
+    private final HostResolver resolver;
     private final Set<String> unknownNodes = new HashSet<>();
     private final NettyEventLoop loop;
     private final ClusterConfig config;
@@ -48,10 +49,11 @@ final class TcpTransport implements Transport {
             boolean isNode,
             @Nullable TlsContext tls) {}
 
-    TcpTransport(NettyEventLoop loop, ClusterConfig config, Identity identity) {
+    TcpTransport(NettyEventLoop loop, ClusterConfig config, Identity identity, HostResolver resolver) {
         if (config.usesTls() && identity.tls() == null) {
             throw new IllegalArgumentException("the cluster uses TLS, but " + identity.name() + " has no TlsContext");
         }
+        this.resolver = resolver;
         this.loop = loop;
         this.config = config;
         this.identity = identity;
@@ -73,12 +75,12 @@ final class TcpTransport implements Transport {
             return connection;
         }
         ClusterConfig.Node node = config.getNode(nodeName);
-        CompletableFuture<InetAddress> lookup = resolver.resolveHost(node.host());
+        CompletableFuture<List<InetAddress>> lookup = resolver.resolveHost(node.host());
         Runnable continuation = () -> {
             if (lookup.isCompletedExceptionally()) {
                 connection.reportFailure(lookup.exceptionNow());
             } else if (!connection.isAbandoned()) {
-                openChannel(connection, node, lookup.resultNow());
+                openChannel(connection, node, resolver.orderAddresses(node.host(), lookup.resultNow()));
             }
         };
         if (lookup.isDone()) {
@@ -89,7 +91,9 @@ final class TcpTransport implements Transport {
         return connection;
     }
 
-    private void openChannel(TcpConnection connection, ClusterConfig.Node node, InetAddress address) {
+    /** Tries {@code addresses} in order. Through a proxy, the next address is left to the next connection. */
+    private void openChannel(TcpConnection connection, ClusterConfig.Node node, List<InetAddress> addresses) {
+        InetAddress address = addresses.getFirst();
         Socks5ProxyHandler proxy = createProxyHandler(node);
         ChannelFuture attempt = new Bootstrap()
                 .group(loop.getIoLoop())
@@ -97,8 +101,10 @@ final class TcpTransport implements Transport {
                 .handler(createInitializer(channel -> {
                     if (proxy != null) {
                         channel.pipeline().addLast(proxy);
+                        connection.attach(channel);
+                    } else {
+                        connection.setPendingChannel(channel);
                     }
-                    connection.attach(channel);
                 }))
                 .connect(address, node.port());
         TlsContext tls = identity.tls();
@@ -107,8 +113,14 @@ final class TcpTransport implements Transport {
                 : () -> connection.connectTls(tls.createDialerHandler(attempt.channel()), node.name());
         attempt.addListener(_ -> {
             if (!attempt.isSuccess()) {
-                connection.reportFailure(attempt.cause());
+                resolver.recordFailure(node.host(), address);
+                if (addresses.size() > 1 && proxy == null && !connection.isAbandoned()) {
+                    openChannel(connection, node, addresses.subList(1, addresses.size()));
+                } else {
+                    connection.reportFailure(attempt.cause());
+                }
             } else if (proxy == null) {
+                connection.attach(attempt.channel());
                 startProtocol.run();
             }
         });
@@ -117,6 +129,7 @@ final class TcpTransport implements Transport {
                 if (handshake.isSuccess()) {
                     startProtocol.run();
                 } else {
+                    resolver.recordFailure(node.host(), address);
                     connection.reportFailure(handshake.cause());
                 }
             });

@@ -67,6 +67,7 @@ class FileStorageTest {
             assertThat(file.size()).isEqualTo(3);
             assertThatThrownBy(() -> file.read(1, copy, 0, 3)).isInstanceOf(UncheckedIOException.class);
         });
+        process.close();
         assertThat(root.resolve("logs/1/data")).hasBinaryContent(new byte[] {bytes[3], bytes[4], 'x'});
     }
 
@@ -80,6 +81,7 @@ class FileStorageTest {
             first.close();
             appendText(second, "cd");
         });
+        process.close();
         assertThat(root.resolve("data")).hasContent("abcd");
     }
 
@@ -105,6 +107,7 @@ class FileStorageTest {
         });
         done.await();
         assertThat(order).isEqualTo(IntStream.range(0, 100).boxed().toList());
+        process.close();
         assertThat(root.resolve("logs")).doesNotExist();
     }
 
@@ -140,6 +143,7 @@ class FileStorageTest {
             assertThat(storage.exists("a/source")).isFalse();
         });
         renamed.await();
+        process.close();
         assertThat(root.resolve("b/c/target")).hasContent("newer");
     }
 
@@ -176,8 +180,8 @@ class FileStorageTest {
                 FileChannel.open(root.resolve("data"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         closedChannel.close();
         CountDownLatch callback = new CountDownLatch(1);
-        try (DiskSyncer syncer = new DiskSyncer(loop, root, "test")) {
-            loop.post(() -> syncer.sync(closedChannel, List.of(), callback::countDown));
+        try (DiskSyncer syncer = new DiskSyncer(new StorageThread(loop), root, "test")) {
+            loop.post(() -> syncer.sync(root.resolve("data"), closedChannel, List.of(), callback::countDown));
             assertThatThrownBy(loop.getTermination()::join).hasMessageContaining("fsync failed");
         }
         assertThat(callback.getCount()).isOne();

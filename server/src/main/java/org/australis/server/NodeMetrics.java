@@ -24,6 +24,7 @@ import org.australis.dpc.WorkMeter;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.runtime.LoopStatistics;
 import org.australis.runtime.ProcessEnvironment;
+import org.australis.runtime.StorageStatistics;
 
 /** The metrics of one node. A scrape sends nothing to other nodes, so it works during a split. */
 final class NodeMetrics {
@@ -61,6 +62,7 @@ final class NodeMetrics {
 
     private List<MetricSnapshot> collectProcessMetrics() {
         LoopStatistics loop = process.getLoopStatistics();
+        StorageStatistics storage = process.getStorageStatistics();
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
         long usableBytes = process.compute(
                         () -> process.getEnvironment().storage().getUsableBytes())
@@ -73,6 +75,20 @@ final class NodeMetrics {
                         "Heap limit.",
                         Runtime.getRuntime().maxMemory()),
                 createGauge("australis_disk_usable_bytes", "Free space for the data directory.", usableBytes),
+                createGauge("australis_disk_queue_bytes", "Writes that wait for the disk.", storage.queuedBytes()),
+                createGauge(
+                        "australis_disk_queue_max_bytes",
+                        "Queue size at which writes block.",
+                        storage.maxQueuedBytes()),
+                createCounter(
+                        "australis_disk_blocked_seconds",
+                        "Time that the event loop waited for the disk.",
+                        toSeconds(storage.blockedNanos())),
+                createCounter("australis_disk_syncs", "Completed syncs.", (double) storage.syncCount()),
+                createCounter(
+                        "australis_disk_sync_seconds",
+                        "Duration of the completed syncs.",
+                        toSeconds(storage.syncNanos())),
                 createCounter("australis_event_loop_turns", "Turns of the event loop.", (double) loop.turnCount()),
                 createCounter(
                         "australis_event_loop_busy_seconds",

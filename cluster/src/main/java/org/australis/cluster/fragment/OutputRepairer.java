@@ -66,11 +66,7 @@ final class OutputRepairer {
 
     /** Verifies the next few blocks of one output. */
     void scrubOutput() {
-        try {
-            outputs.get(Math.floorMod(scrubCount++, outputs.size())).scrubNextBlocks();
-        } catch (UncheckedIOException exception) {
-            LOG.warn("Cannot scrub the output of {}: {}", id, exception.getMessage());
-        }
+        outputs.get(Math.floorMod(scrubCount++, outputs.size())).scrubNextBlocks();
     }
 
     /** Returns whether no peer has the damaged span of {@code output} that begins at {@code time}. */

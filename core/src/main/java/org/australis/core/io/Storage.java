@@ -3,8 +3,8 @@ package org.australis.core.io;
 import java.util.List;
 
 /**
- * A directory tree of files. Paths are relative and use '/'. Reads and writes go to the page cache and
- * return at once; only a sync makes them survive a power loss. Failures, such as a full disk, throw {@code
+ * A directory tree of files. Paths are relative and use '/'. Changes are readable at once; only a sync
+ * makes them survive a power loss or a kill. A read of old bytes may block. Failures, such as a full disk, throw {@code
  * UncheckedIOException}. A failed sync stops the process, because the state of the file is then unknown.
  */
 public interface Storage {
@@ -48,6 +48,14 @@ public interface Storage {
 
     /** Replaces {@code target} atomically at once, and calls back when the replacement is durable. */
     void rename(String source, String target, Runnable callback);
+
+    /**
+     * Calls back, possibly at once, when up to {@code length} bytes from {@code position} can be read without blocking.
+     * That holds only during the callback. The file may have been renamed or deleted by then.
+     */
+    default void prefetch(String path, long position, int length, Runnable callback) {
+        callback.run();
+    }
 
     long getUsableBytes();
 }

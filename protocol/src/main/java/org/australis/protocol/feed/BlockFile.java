@@ -37,6 +37,9 @@ final class BlockFile {
     /** Bounds the reads that build the index of one file. */
     private static final int MAX_BLOCK_COUNT = 1024;
 
+    /** What is prefetched of a block whose size is unknown. */
+    private static final int MAX_PREFETCH_BYTES = 1 << 20;
+
     private static final long FULLY_INDEXED = Long.MAX_VALUE;
 
     private final Storage storage;
@@ -181,6 +184,14 @@ final class BlockFile {
         } finally {
             file.close();
         }
+    }
+
+    /** Calls back when the block that contains {@code time} is in memory. It may be larger than what is fetched. */
+    void prefetchBlock(long time, Runnable callback) {
+        int index = findIndex(time);
+        long position = index < positions.size() ? positions.getLong(index) : scanPosition;
+        long length = index + 1 < positions.size() ? positions.getLong(index + 1) - position : MAX_PREFETCH_BYTES;
+        storage.prefetch(path, position, (int) Math.min(length, MAX_BYTES), callback);
     }
 
     /** Calls back when the blocks are durable, with whether the file was already closed and so can be sealed. */

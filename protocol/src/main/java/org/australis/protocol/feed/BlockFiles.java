@@ -50,6 +50,7 @@ final class BlockFiles {
     private long end = Timestamps.BEGINNING;
     private long nextFileNumber;
     private long appendedBytes;
+    private boolean closed;
     private List<Segment> cachedBlock = List.of();
 
     BlockFiles(Storage storage, String directory) {
@@ -169,6 +170,20 @@ final class BlockFiles {
         return cachedBlock;
     }
 
+    /** Calls back when {@link #verifyBlock} will not wait for the disk, unless the files are closed by then. */
+    void prefetchBlock(long time, Runnable callback) {
+        findFilesEndingAfter(time).stream()
+                .filter(file -> file.getFrom() <= time)
+                .findFirst()
+                .ifPresentOrElse(
+                        file -> file.prefetchBlock(time, () -> {
+                            if (!closed) {
+                                callback.run();
+                            }
+                        }),
+                        callback);
+    }
+
     /** Reads the block that contains {@code time} past the cache, and returns its end or that of the damage. */
     long verifyBlock(long time) {
         List<Segment> block = tryReadBlock(time);
@@ -200,6 +215,7 @@ final class BlockFiles {
 
     /** The syncs in progress complete, but seal no file. */
     void close() {
+        closed = true;
         closeActiveFile();
         unsealedFiles.clear();
     }

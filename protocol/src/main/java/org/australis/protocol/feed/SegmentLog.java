@@ -1,5 +1,6 @@
 package org.australis.protocol.feed;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,11 +9,14 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A contiguous sequence of stable segments. The newest are in memory, and the rest are in files. A damaged span
  * cannot be read until it is repaired, and does not affect the others. */
 final class SegmentLog {
-    private static final long SCRUB_STEP_BLOCK_COUNT = 4;
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
+    private static final int SCRUB_STEP_BLOCK_COUNT = 4;
 
     private final int blockBytes;
     private final BlockFiles files;
@@ -20,6 +24,7 @@ final class SegmentLog {
     private long tailBytes;
     private long start;
     private long end;
+    private boolean scrubbing;
     private long scrubTime = Timestamps.BEGINNING;
 
     /** Opens the log in a directory, and keeps what is contiguous from {@code start}, or has been synced up to {@code syncedEnd}. */
@@ -121,10 +126,31 @@ final class SegmentLog {
 
     /** Verifies the next few blocks. After the last one, it begins again. */
     void scrubNextBlocks() {
-        scrubTime = scrubTime < getTailStart() ? Math.max(scrubTime, start) : start;
-        for (int count = 0; count < SCRUB_STEP_BLOCK_COUNT && scrubTime < getTailStart(); count++) {
-            scrubTime = files.verifyBlock(scrubTime);
+        if (!scrubbing) {
+            scrubTime = scrubTime < getTailStart() ? Math.max(scrubTime, start) : start;
+            scrubBlocks(SCRUB_STEP_BLOCK_COUNT);
         }
+    }
+
+    private void scrubBlocks(int blockCount) {
+        scrubbing = blockCount > 0 && scrubTime < getTailStart();
+        if (!scrubbing) {
+            return;
+        }
+        files.prefetchBlock(scrubTime, () -> {
+            scrubbing = false;
+            // The block may have been trimmed meanwhile.
+            if (scrubTime < start || scrubTime >= getTailStart()) {
+                return;
+            }
+            try {
+                scrubTime = files.verifyBlock(scrubTime);
+            } catch (UncheckedIOException exception) {
+                LOG.warn("Cannot scrub a block: {}", exception.getMessage());
+                return;
+            }
+            scrubBlocks(blockCount - 1);
+        });
     }
 
     void trim(long time) {

@@ -1,0 +1,357 @@
+package org.australis.runtime;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Storage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of a {@link WriteBehindStorage}, as it will be once the queued operations are complete. The event loop owns
+ * every field but {@link #diskFile}.
+ *
+ * <p>Invariant: a range below the size that is not in the {@link WriteBuffer} has its current content on disk, and no
+ * queued operation changes it.
+ */
+final class BufferedFile {
+    /** Holds the header and the sync marker, which are read whenever a file is opened or synced. */
+    private static final int HEAD_BYTES = 64;
+
+    /**
+     * Below this much free space, a write waits for its result, so that it can throw. It is the margin for what other
+     * processes write between two measurements.
+     */
+    static final long SYNCHRONOUS_BELOW_BYTES = 256 << 20;
+
+    /** What the files of one storage share. Only the writer uses {@code disk} and {@code transferBuffer}. */
+    record Context(
+            Path root,
+            Storage disk,
+            WriteQueue queue,
+            WriteBuffer buffer,
+            long maxQueuedBytes,
+            Executor loop,
+            Clock clock,
+            @SuppressWarnings("ArrayRecordComponent") byte[] transferBuffer) {
+        boolean isNearlyFull(int byteCount) {
+            return queue.getUsableBytes() - byteCount < SYNCHRONOUS_BELOW_BYTES;
+        }
+    }
+
+    private final Context context;
+    private final WriteQueue queue;
+    private final WriteBuffer.Index index = new WriteBuffer.Index();
+    private String path;
+    private boolean linked = true;
+    /** The offset in the queue from which the file has {@link #path} on disk. */
+    private long pathOffset;
+
+    private long size;
+    /** The first bytes of the file, or null if they have not been read. */
+    private byte @Nullable [] head;
+
+    private int handleCount;
+    /** Whether {@link #diskFile} is open once the queued operations are complete. */
+    private boolean openOnDisk;
+    /** An earlier process may have left unsynced writes, so it starts as true. */
+    private boolean dirty = true;
+
+    private int pendingSyncCount;
+    private long replacementCount;
+    private long prefetchedPosition;
+    private byte @Nullable [] prefetchedBytes;
+    private @Nullable FileChannel readChannel;
+    private Storage.@Nullable File diskFile;
+
+    BufferedFile(Context context, String path, long size) {
+        this.context = context;
+        this.path = path;
+        this.size = size;
+        queue = context.queue();
+        head = size == 0 ? new byte[HEAD_BYTES] : null;
+    }
+
+    /** Creates the file on disk. Create a handle next. */
+    void create() {
+        if (context.isNearlyFull(0)) {
+            queue.runAndWait(0, createOpenAction());
+        } else {
+            awaitCapacity(0);
+            queue.submit(0, createOpenAction());
+        }
+        openOnDisk = true;
+    }
+
+    Storage.File createHandle() {
+        handleCount++;
+        return new Handle();
+    }
+
+    /** Call it before queueing the operation that deletes or replaces the file, whose handles stay usable. */
+    void prepareUnlink() {
+        if (handleCount > 0) {
+            openOnDisk();
+        }
+    }
+
+    void recordUnlink() {
+        linked = false;
+    }
+
+    /** Call it after queueing the rename. */
+    void recordRename(String newPath) {
+        path = newPath;
+        pathOffset = queue.getSubmittedOffset();
+        dirty = true;
+    }
+
+    /** See {@link Storage#prefetch}. */
+    void prefetch(long position, int length, Runnable callback) {
+        byte[] bytes = new byte[Math.clamp(size - position, 0, length)];
+        Path absolutePath = context.root().resolve(path);
+        long expectedReplacementCount = replacementCount;
+        queue.submit(bytes.length, () -> {
+            boolean isRead = tryRead(absolutePath, position, bytes);
+            context.loop().execute(() -> {
+                prefetchedPosition = position;
+                prefetchedBytes = isRead && replacementCount == expectedReplacementCount ? bytes : null;
+                try {
+                    callback.run();
+                } finally {
+                    prefetchedBytes = null;
+                }
+            });
+        });
+        queue.wakeWriter();
+    }
+
+    void closeReadChannel() {
+        FileChannel channel = readChannel;
+        readChannel = null;
+        if (channel != null) {
+            queue.submit(0, () -> {
+                try {
+                    channel.close();
+                } catch (IOException exception) {
+                    throw new UncheckedIOException("cannot close a file in " + context.root(), exception);
+                }
+            });
+        }
+    }
+
+    private static boolean tryRead(Path absolutePath, long position, byte[] target) {
+        try (FileChannel channel = FileChannel.open(absolutePath)) {
+            OpenFile.readAt(channel, position, target, 0, target.length);
+            return true;
+        } catch (IOException _) {
+            // The read that follows the prefetch reports the error.
+            return false;
+        }
+    }
+
+    private Runnable createOpenAction() {
+        String currentPath = path;
+        long expectedSize = size;
+        return () -> {
+            diskFile = context.disk().open(currentPath);
+            if (diskFile.size() != expectedSize) {
+                throw new IllegalStateException(context.root().resolve(currentPath) + " has " + diskFile.size()
+                        + " bytes instead of " + expectedSize + ": another process has changed the data directory");
+            }
+        };
+    }
+
+    private void openOnDisk() {
+        if (!openOnDisk) {
+            openOnDisk = true;
+            queue.submit(0, createOpenAction());
+        }
+    }
+
+    private Storage.File getDiskFile() {
+        return Objects.requireNonNull(diskFile);
+    }
+
+    private void awaitCapacity(int byteCount) {
+        queue.awaitOffset(queue.getSubmittedOffset() - Math.max(0, context.maxQueuedBytes() - byteCount));
+    }
+
+    private void beginWrite() {
+        openOnDisk();
+        dirty = true;
+    }
+
+    /** Makes the bytes readable from memory. {@code extentListener} gets each extent before the next is stored. */
+    private void store(
+            long position, byte[] bytes, int offset, int length, Consumer<WriteBuffer.Extent> extentListener) {
+        for (int done = 0; done < length; ) {
+            WriteBuffer.Extent extent =
+                    context.buffer().store(index, position + done, bytes, offset + done, length - done);
+            extentListener.accept(extent);
+            done += extent.length();
+        }
+        if (head != null && position < HEAD_BYTES) {
+            System.arraycopy(bytes, offset, head, (int) position, (int) Math.min(length, HEAD_BYTES - position));
+        }
+    }
+
+    private void appendExtent(WriteBuffer.Extent extent) {
+        extent.copyTo(extent.position(), context.transferBuffer(), 0, extent.length());
+        getDiskFile().append(context.transferBuffer(), 0, extent.length());
+    }
+
+    private void read(long position, byte[] target, int offset, int length) {
+        if (position < 0 || position > size - length) {
+            throw createReadError(position, length, new EOFException("the file has " + size + " bytes"));
+        }
+        if (position + length > HEAD_BYTES) {
+            index.read(position, target, offset, length, this::readFromDisk);
+            return;
+        }
+        if (head == null) {
+            byte[] bytes = new byte[HEAD_BYTES];
+            index.read(0, bytes, 0, (int) Math.min(size, HEAD_BYTES), this::readFromDisk);
+            head = bytes;
+        }
+        System.arraycopy(head, (int) position, target, offset, length);
+    }
+
+    private void readFromDisk(long position, byte[] target, int offset, int length) {
+        long prefetchedOffset = position - prefetchedPosition;
+        if (prefetchedBytes != null && prefetchedOffset >= 0 && prefetchedOffset + length <= prefetchedBytes.length) {
+            System.arraycopy(prefetchedBytes, (int) prefetchedOffset, target, offset, length);
+            return;
+        }
+        if (readChannel == null && !linked) {
+            queue.runAndWait(0, () -> getDiskFile().read(position, target, offset, length));
+            return;
+        }
+        if (readChannel == null) {
+            queue.awaitOffset(pathOffset);
+        }
+        long startNanos = context.clock().monotonicNanos();
+        try {
+            if (readChannel == null) {
+                readChannel = FileChannel.open(context.root().resolve(path));
+            }
+            OpenFile.readAt(readChannel, position, target, offset, length);
+        } catch (IOException exception) {
+            throw createReadError(position, length, exception);
+        } finally {
+            queue.recordBlocking(startNanos);
+        }
+    }
+
+    private UncheckedIOException createReadError(long position, int length, IOException cause) {
+        return new UncheckedIOException(
+                "cannot read " + length + " bytes at position " + position + " of "
+                        + context.root().resolve(path),
+                cause);
+    }
+
+    /** Call it when existing bytes change. */
+    private void invalidatePrefetches() {
+        replacementCount++;
+        prefetchedBytes = null;
+    }
+
+    private final class Handle implements Storage.File {
+        private boolean closed;
+
+        @Override
+        public long size() {
+            return size;
+        }
+
+        @Override
+        public void append(byte[] bytes, int offset, int length) {
+            requireOpen();
+            Objects.checkFromIndexSize(offset, length, bytes.length);
+            beginWrite();
+            if (context.isNearlyFull(length)) {
+                queue.runAndWait(length, () -> getDiskFile().append(bytes, offset, length));
+                store(size, bytes, offset, length, _ -> {});
+            } else {
+                awaitCapacity(length);
+                store(size, bytes, offset, length, extent -> queue.submit(extent.length(), () -> appendExtent(extent)));
+            }
+            size += length;
+        }
+
+        @Override
+        public void overwrite(long position, byte[] bytes) {
+            requireOpen();
+            Objects.checkFromIndexSize(position, bytes.length, size);
+            awaitCapacity(bytes.length);
+            beginWrite();
+            invalidatePrefetches();
+            // One operation, since a kill between two would tear a sector. It precedes the pages that it fills.
+            byte[] copy = bytes.clone();
+            queue.submit(copy.length, () -> getDiskFile().overwrite(position, copy));
+            store(position, bytes, 0, bytes.length, _ -> {});
+        }
+
+        @Override
+        public void read(long position, byte[] target, int offset, int length) {
+            requireOpen();
+            BufferedFile.this.read(position, target, offset, length);
+        }
+
+        @Override
+        public void truncate(long newSize) {
+            requireOpen();
+            Objects.checkIndex(newSize, Long.MAX_VALUE);
+            beginWrite();
+            invalidatePrefetches();
+            queue.submit(0, () -> getDiskFile().truncate(newSize));
+            index.removeRange(newSize, Long.MAX_VALUE);
+            size = Math.min(size, newSize);
+        }
+
+        @Override
+        public void sync(Runnable callback) {
+            requireOpen();
+            if (!dirty && pendingSyncCount == 0) {
+                context.loop().execute(callback);
+                return;
+            }
+            openOnDisk();
+            dirty = false;
+            pendingSyncCount++;
+            Runnable completion = () -> {
+                pendingSyncCount--;
+                callback.run();
+            };
+            queue.submit(0, () -> getDiskFile().sync(() -> context.loop().execute(completion)));
+            queue.wakeWriter();
+        }
+
+        @Override
+        public void close() {
+            if (closed) {
+                return;
+            }
+            closed = true;
+            if (--handleCount > 0) {
+                return;
+            }
+            closeReadChannel();
+            if (openOnDisk) {
+                openOnDisk = false;
+                queue.submit(0, () -> getDiskFile().close());
+            }
+        }
+
+        private void requireOpen() {
+            if (closed) {
+                throw new IllegalStateException(context.root().resolve(path) + " is closed");
+            }
+        }
+    }
+}
