@@ -18,7 +18,9 @@ import org.australis.lab.cluster.LocalClusterOptions;
  */
 record Workload(long seed, int rate, int regionCount) {
     static final String TABLE = "events";
-    static final long START_TIME = 1_800_000_000L * Timestamps.SECOND;
+    /** 2021-05-03T00:00:00Z. It must be in the past, or the cluster refuses the input and trims none of it. */
+    static final long START_TIME = 1_620_000_000L * Timestamps.SECOND;
+
     static final long TICK_DURATION = 100 * Timestamps.MILLISECOND;
     /** Most queries read only the items below this one, so that the size of their output is independent of the rate. */
     static final int WATCHED_ITEM_COUNT = 100;
