@@ -316,7 +316,7 @@ public final class Simulation {
         InputData input = new InputData(world.getSeed());
         for (int site = 0; site < topology.getSiteCount(); site++) {
             Endpoint endpoint = cluster.createClient(Topology.getSourceName(site), topology.getRegionOfSite(site));
-            SourceHistory source = new SourceHistory(endpoint, site, input, reference);
+            SourceHistory source = new SourceHistory(endpoint, site, input, reference, retentionNanos);
             sources.add(source);
             pendingSites.add(new SiteCreator(world, endpoint, site, source));
             if (site < initialSiteCount) {

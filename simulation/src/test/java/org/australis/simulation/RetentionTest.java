@@ -29,9 +29,13 @@ class RetentionTest {
     void ingestLogsStopGrowing() {
         Simulation simulation = startSimulation(1, EVENTS, PIPELINE, QuerySpec.of(QueryTemplate.LEFT_JOIN));
         simulation.runFor(60 * SECOND);
-        long chunkCount = countChunks(simulation);
+        long chunkCount = countChunks(simulation, false);
+        long versionChunkCount = countChunks(simulation, true);
         simulation.runFor(120 * SECOND);
-        assertThat(countChunks(simulation)).isLessThan(chunkCount * 3 / 2);
+        assertThat(countChunks(simulation, false)).isLessThan(chunkCount * 3 / 2);
+        // The table of versions keeps every row, so it is bounded only as a part of the total.
+        assertThat(countChunks(simulation, false) + countChunks(simulation, true))
+                .isLessThan((chunkCount + versionChunkCount) * 3 / 2);
         simulation.verify();
     }
 
@@ -153,12 +157,11 @@ class RetentionTest {
         return simulation.getCluster().listReplicas(PIPELINE.name(), -1);
     }
 
-    private static long countChunks(Simulation simulation) {
+    private static long countChunks(Simulation simulation, boolean ofVersions) {
         return simulation.getWorld().listProcesses().stream()
                 .flatMap(process -> process.getDisk().listFiles().stream())
                 .filter(path -> path.startsWith("ingest/") && path.contains("/log/"))
-                // A table with a primary key keeps every row.
-                .filter(path -> !path.startsWith("ingest/" + InputData.VERSIONS + "@"))
+                .filter(path -> path.startsWith("ingest/" + InputData.VERSIONS + "@") == ofVersions)
                 .count();
     }
 }

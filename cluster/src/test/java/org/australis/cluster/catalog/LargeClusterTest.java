@@ -48,11 +48,10 @@ class LargeClusterTest {
         }
 
         /** A voter's rate varies by 5% between single measurements, with the phases of its peers' heartbeats. */
-        double measureMeanMaximum() {
+        DoubleSummaryStatistics measureMaxima() {
             return IntStream.range(0, 6)
                     .mapToDouble(_ -> measureFramesPerSecond(false).getMax())
-                    .average()
-                    .orElseThrow();
+                    .summaryStatistics();
         }
 
         /** Creates a view at the last node, and returns the nodes that lack it one second later. */
@@ -88,13 +87,16 @@ class LargeClusterTest {
     void nodesWhoseParentsAreDownWatchAVoterUntilAParentReturns() {
         Cluster cluster = new Cluster(12);
         List<String> parents = List.of("r02-n01", "r02-n02");
-        double healthyMaximum = cluster.measureMeanMaximum();
+        DoubleSummaryStatistics healthyMaxima = cluster.measureMaxima();
         parents.forEach(node -> cluster.ring.world.getProcess(node).powerOff());
         cluster.ring.world.runFor(6 * SECOND);
         assertThat(cluster.listNodesMissingChange("first")).isEqualTo(parents);
         parents.forEach(node -> cluster.ring.world.getProcess(node).restart());
         cluster.ring.world.runFor(50 * SECOND);
         assertThat(cluster.listNodesMissingChange("second")).isEmpty();
-        assertThat(cluster.measureMeanMaximum()).isLessThan(1.05 * healthyMaximum);
+        DoubleSummaryStatistics maxima = cluster.measureMaxima();
+        assertThat(maxima.getAverage()).isLessThan(1.05 * healthyMaxima.getAverage());
+        // The mean alone would admit extra load that lasts into the first measurement.
+        assertThat(maxima.getMax()).isLessThan(1.05 * healthyMaxima.getMax());
     }
 }

@@ -24,6 +24,7 @@ public final class SourceHistory {
     private final int site;
     private final InputData input;
     private final Reference reference;
+    private final long retentionNanos;
     private final Map<String, SourceSender> senders = new LinkedHashMap<>();
 
     private final BitSet suspendedTicks = new BitSet();
@@ -50,11 +51,12 @@ public final class SourceHistory {
     private int firstTick = Integer.MAX_VALUE;
 
     /** Creates a source that adds all that it sends to {@code reference}. */
-    public SourceHistory(Endpoint endpoint, int site, InputData input, Reference reference) {
+    public SourceHistory(Endpoint endpoint, int site, InputData input, Reference reference, long retentionNanos) {
         this.endpoint = endpoint;
         this.site = site;
         this.input = input;
         this.reference = reference;
+        this.retentionNanos = retentionNanos;
     }
 
     /** Makes the source send the ticks that begin at or after the start of its streams. */
@@ -241,7 +243,6 @@ public final class SourceHistory {
         SourceSender sender = senders.get(segment.table());
         if (sender != null) {
             Futures.addCallbacks(
-                    // Resends are identical, so TRIMMED means that these rows are committed.
                     Futures.recoverError(
                             sender.send(
                                     InputData.listStreams(segment.table(), site),
@@ -249,7 +250,7 @@ public final class SourceHistory {
                                     segment.to(),
                                     segment.rows()),
                             AustralisException.Code.TRIMMED,
-                            _ -> {}),
+                            _ -> checkTrimmedOutcome(segment)),
                     _ -> {
                         outstandingIndexes.clear(index);
                         if (segment.table().equals(InputData.EVENTS)) {
@@ -262,6 +263,14 @@ public final class SourceHistory {
                                     "tick " + segment.tick() + " of " + segment.table() + ": " + error.getMessage());
                         }
                     });
+        }
+    }
+
+    /** TRIMMED is a refusal unless the segment begins before the retention. Resends are identical, so it is then committed. */
+    private void checkTrimmedOutcome(Segment segment) {
+        if (retentionNanos == Timestamps.END
+                || segment.from() >= Timestamps.subtract(InputData.getTickStart(nextTick), retentionNanos)) {
+            refusals.add("tick " + segment.tick() + " of " + segment.table() + ": TRIMMED within the retention");
         }
     }
 
