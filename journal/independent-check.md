@@ -154,3 +154,63 @@ an excessive length closes the connection without a warning in the log.
 | `Freshness`: the slide of the hopping window, queued frames on a slow link, a query created with a backlog | Sound, judged by reading. | Unchanged. It also excuses a node for 5 s after a restart or pause, which the promise does not state; `bench faults` has no such allowance. |
 | Round trips of at most 140 ms | Sound for a 1 s bound, which the planner may refuse, but no random seed had the ring's 250 ms. | Seeds without a 1 s bound scale to 250 ms. |
 | `URLEncoder` is exempt from the `java.net` rule | Sound, since it does no I/O. The pattern also exempted the unused `URLDecoder`. | Exactly `URLEncoder`. |
+
+## After the first release
+
+A model that wrote none of the fixes since b29907f listed what they promise, and checked them through the command line and HTTP.
+The machine was saturated, with a load average of 30 to 120 on 32 cores, so no latency below is a result. Each case ran once per commit.
+
+### Promises and their tests
+
+| Promise | Test | Limit of the fix |
+|---|---|---|
+| Input beyond `max_clock_skew` is refused; no one stream moves retention or `latest` | `ClockSkewTest`, `ClockSkewCommandTest` | A replacement or new stream starts ahead if its query reads only such streams, or one was closed ahead. |
+| Only complete, committed input is stable | `LaneTest` | Tested in one lane, not on a cluster. |
+| Damage is told from a torn tail; an unknown format changes nothing | `RecordFileRecoveryTest`, `DamagedVoterTest`, `DamagedMemberTest`, `UnreadableFormatTest` | Not for the last record of a file of b29907f, nor for a deleted or zeroed ingest chunk. |
+| A restored voter loses no commit; copies chain a hash; reads are linearizable | `VoterRollbackTest`, `CatalogForkTest` | After 1 s without a majority, `SHOW` uses the node's copy. A fork older than 4,096 versions is overwritten. |
+| Data of a failed fsync is written again | `…AfterAFailedSyncSurvive…` in `CompactingLogTest`, `DamagedMemberTest`, `DamagedFeedTest`, `DamagedSpoolTest` | Simulated disks only. |
+| A damaged block alone is fetched; a scrub finds it | `DamagedRecordTest`, `DamagedFeedTest` | The scrub omits ingest logs, and reads through the page cache. |
+| An escaped exception stops the process | `FatalErrorTest` | |
+| A removed node can do nothing | `RemovedNodeTest` | All bridges are off until it has left `cluster.yaml`. |
+| A paused site's agent waits, and keeps the abandoned rows | `PausedSiteTest` | |
+| After a restore the cluster says what it has, and names holes | `RestoredClusterTest` | A running `--follow` agent does not fill its hole; it needs a restart with `--resume`. |
+| One `new` alert per transient | `AlertToleranceTest`, `test_cookbook.py` | |
+| Python's alert state outlives a replacement | `test_replacement.py` | |
+| The state topic is as durable as the output | `PublishStateTest` | |
+| The right value or an error | `InputCasesTest`, `ConversionTest`, `WideDecimalTest`, `PrecedenceTest` | Stored plans keep their wrong results until they are replaced. |
+| A member whose fsync hangs is replaced | `IngestHungDiskTest` | |
+| A failed query is shown, and releases its input | `QueryFailureTest.failedQueryIsShownAndReleasesItsInput` | |
+| Output comes in chunks; a failed query resumes or is replaced with no gap | `QueryFailureTest`, `MemoryQuotaTest` | See the second finding. Rows of one timestamp cannot be divided. |
+| No request exhausts a node | `RequestMemoryTest` | |
+| A lost record is recomputed, or is an error | `RecordLossTest` | Not that of a replaced version or dropped query. |
+| `stalled` within `max_delay` if sources are silent or disks full | `SilentInputTest` | |
+| Large catalog values depose no leader | `LargeValueTest` | |
+| A source continues after resending trimmed rows | `TrimmedResendTest`, `TrimmedResendCommandTest` | If the rows cannot be compared, `ingest` sends the rest but exits with 1. |
+
+### Runs
+
+| Case | Commit | Result |
+|---|---|---|
+| `bench faults --seed 880417 --rate 3000 --duration 5m`: 13 faults of all ten kinds | 4876666 | 3,006,862 stable and 2,118,329 tentative rows; none wrong, lost, repeated or retracted. It failed 1,061 `FRESHNESS` and 24 `CORRECTION` checks, all after the two `KILL_ALL`s, at 99% CPU. |
+| A join exceeds its quota; `RESUME` with a 1 GiB heap | b66d8f3 | All 70,000 rows, and equal digests. |
+| The same failure, then `CREATE OR REPLACE` | b66d8f3, 4876666 | **Failed**; see below. |
+| Both replicas of the first stage, or of the last, are erased | b66d8f3 | An old and a new subscriber get all 50 windows. |
+| A bit flips in other blocks of both records, and in a voter's log | b66d8f3, 4876666 | All 108,000 rows in each region. Both blocks are repaired, and the voter rejoins. |
+| Version 99 in a voter's log, an ingest chunk or a checkpoint | 4876666 | The node refuses to start, and no file changes. |
+| A row or boundary in 2072 | b66d8f3 | Refused with both times. The stream and `latest` are unaffected. |
+| A paused site's agent is killed twice | b66d8f3, 4876666 | Each of 1,500 rows is in the record or in the abandoned file, once. |
+| All nodes are restored from a copy that is 26 s old | b66d8f3, 4876666 | `status` names the hole. After `--resume`, an old and a new subscriber have all 1,500 rows. |
+| All nodes are killed twice under load | b66d8f3, 4876666 | All 1,500 rows. |
+| HTTP sources of 600 streams resend through a 30 s split | 4876666 | All 250 requests are acknowledged, the counts are exact, and no node exits. |
+| All sources are silent for 15 s | b66d8f3 | `stalled` within `max_delay`. |
+
+### Findings
+
+1. **`bench faults` could check nothing.** Its input began on 2027-01-15, a week ahead of the clock, so every segment was refused.
+   No test runs the command. The input now begins in 2021, which `WorkloadTest` requires.
+2. **Resuming or replacing a failed query removes stable rows from its record.** Both reopen the replica, which cuts its log back to the
+   checkpoint and computes the rest again. The estimate of a join's state depends on batch edges, so the second run can fail earlier, with no crash.
+   - A join delivered rows up to 18.203 s and was replaced there. The old version then failed at 18.183 s, so every subscriber from
+     the beginning ended with the old error, and never reached the new version.
+   - After a `RESUME` that failed at 18.142 s, the replacement began there, and so covered 61 rows that had been delivered as stable.
+   - In simulation, a replacement after the input was trimmed left 11 of the 12 rows before the failure.

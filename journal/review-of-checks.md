@@ -64,3 +64,24 @@ These older gaps remain, because closing them needs runs on a quiet machine:
 | `ArchitectureTest` lets `cli` use `simulation` | Accepted for the `soak` command. |
 | `OperatorHarness` both forks and restores; `IngestDurabilityTest` adds old disks | Stricter. |
 | The other tests | New signatures, new cases, and errors of SQL that is now supported. |
+
+## Changes since the first release
+
+A model that wrote none of them read the changes from b29907f to 4876666 in the existing tests, the simulation's invariants and
+histories, and the gates of Sky Watch. It did not read the new faults' injectors, or the fixtures that only start processes.
+
+| Change | Verdict |
+|---|---|
+| `RetentionTest.ingestLogsStopGrowing` left out the table of versions | **Weaker, restored.** That table's log had no bound left, and its growth had used part of the others' allowance. Both bounds now apply. It hid no defect: from 60 to 180 s, trimmed logs go from 54 to 50 chunks and the versions from 12 to 33. |
+| `SourceHistory` counts `TRIMMED` as committed | **Too loose, tightened.** It passed for any segment, even with no retention. It is now a refusal unless the segment begins before the retention. `NoLoss` still compares such rows. |
+| The voter's frame rate is the mean of six measurements | **Weaker, tightened.** Load that ended in the first measurement counted for a sixth. The highest measurement now has the 5% limit too. The noise is real: 41.5 to 43.4 frames/s when healthy, and up to 44.9 afterwards. |
+| `LiveInputTest` sets `max_clock_skew = '2h'` | As strict. Its set-up declares a boundary an hour ahead, and no assertion changed. `CookbookTest` moved its dates a year back for the same reason. |
+| The Sky Watch oracle runs in slices | As strict. The slices cover all times, and the compared result is not sliced, so a short margin can only fail the gate. `DuckDbOracleTest` does not exercise the margins of `rfi_veto` and `counterpart`. |
+| Sky Watch excuses late and inexact rows of an overloaded query | Applies only to the new `cpu-throttle` and `hot-key`, until 5 s after the fault. Those runs do not check tentative values in that span. |
+| `RandomSimulationTest` and `RandomReplacementTest` draw from `FaultKind.BASIC` | As strict: these are the earlier kinds. Since 8436e7e, further seeds draw every kind. |
+| Violations have a severity; `Correction` skips open spans of an unfinished record | As strict. Each severity fails `verify()`, and `StableOutput` reports that record. A run that needs over 60 s to complete still fails. |
+| `ClusterSampler` and `Reachability` know silent sources, clocks, hung and damaged disks | They add exemptions only during the new faults. |
+| `LanePromotionTest` expects a pane to be confirmed if its rows commit | A changed design. The stable count is still asserted, and other rows confirm nothing. |
+| `SegmentAdmissionTest`, `AlertStoreTest`, `NettyEventLoopTest`, `DeploymentTest` | Stricter: one more abandoned span, a truncated synced file is refused, an exception stops the loop, and the secret changes. |
+| `RequestParserTest` admits 50,000 segments; the fuzzer tries offsets up to 72 | Follow the documented limit and the longer header. |
+| The other tests | New signatures and new cases. |
