@@ -72,7 +72,7 @@ histories, and the gates of Sky Watch. It did not read the new faults' injectors
 
 | Change | Verdict |
 |---|---|
-| `RetentionTest.ingestLogsStopGrowing` left out the table of versions | **Weaker, restored.** That table's log had no bound left, and its growth had used part of the others' allowance. Both bounds now apply. It hid no defect: from 60 to 180 s, trimmed logs go from 54 to 50 chunks and the versions from 12 to 33. |
+| `RetentionTest.ingestLogsStopGrowing` left out the table of versions | **Weaker, replaced.** That table's log had no bound left. The old bound on the total was wrong, though: restored, it passed at 4876666 and failed at a30583e (98, limit 90). Sampled every 2 s, trimmed logs oscillate between 45 and 65 chunks with no trend, and the versions grow linearly to 36. So it hid no defect. The test now limits the peak of trimmed logs to 9/8 of the first minute's, and the versions to linear growth. |
 | `SourceHistory` counts `TRIMMED` as committed | **Too loose, tightened.** It passed for any segment, even with no retention. It is now a refusal unless the segment begins before the retention. `NoLoss` still compares such rows. |
 | The voter's frame rate is the mean of six measurements | **Weaker, tightened.** Load that ended in the first measurement counted for a sixth. The highest measurement now has the 5% limit too. The noise is real: 41.5 to 43.4 frames/s when healthy, and up to 44.9 afterwards. |
 | `LiveInputTest` sets `max_clock_skew = '2h'` | As strict. Its set-up declares a boundary an hour ahead, and no assertion changed. `CookbookTest` moved its dates a year back for the same reason. |
@@ -84,4 +84,5 @@ histories, and the gates of Sky Watch. It did not read the new faults' injectors
 | `LanePromotionTest` expects a pane to be confirmed if its rows commit | A changed design. The stable count is still asserted, and other rows confirm nothing. |
 | `SegmentAdmissionTest`, `AlertStoreTest`, `NettyEventLoopTest`, `DeploymentTest` | Stricter: one more abandoned span, a truncated synced file is refused, an exception stops the loop, and the secret changes. |
 | `RequestParserTest` admits 50,000 segments; the fuzzer tries offsets up to 72 | Follow the documented limit and the longer header. |
+| `Progress.TIMEOUT_NANOS` rose from 60 to 360 s in 3026086 | The invariant is new. A standstill of 1 to 6 minutes now counts as lateness, not as a permanent stall, and still fails `verify()`. |
 | The other tests | New signatures and new cases. |

@@ -28,14 +28,11 @@ class RetentionTest {
     @Test
     void ingestLogsStopGrowing() {
         Simulation simulation = startSimulation(1, EVENTS, PIPELINE, QuerySpec.of(QueryTemplate.LEFT_JOIN));
-        simulation.runFor(60 * SECOND);
-        long chunkCount = countChunks(simulation, false);
+        long peakChunkCount = measurePeakChunkCount(simulation, 60);
         long versionChunkCount = countChunks(simulation, true);
-        simulation.runFor(120 * SECOND);
-        assertThat(countChunks(simulation, false)).isLessThan(chunkCount * 3 / 2);
-        // The table of versions keeps every row, so it is bounded only as a part of the total.
-        assertThat(countChunks(simulation, false) + countChunks(simulation, true))
-                .isLessThan((chunkCount + versionChunkCount) * 3 / 2);
+        assertThat(measurePeakChunkCount(simulation, 120)).isLessThan(peakChunkCount * 9 / 8);
+        // The table of versions keeps every row. Its growth is linear, up to one open chunk on each of three members.
+        assertThat(countChunks(simulation, true)).isLessThanOrEqualTo(3 * versionChunkCount + 3);
         simulation.verify();
     }
 
@@ -155,6 +152,16 @@ class RetentionTest {
 
     private static List<String> listOutputReplicas(Simulation simulation) {
         return simulation.getCluster().listReplicas(PIPELINE.name(), -1);
+    }
+
+    /** Runs the simulation. The count of chunks that have a retention oscillates with the phase of trimming. */
+    private static long measurePeakChunkCount(Simulation simulation, int secondCount) {
+        long peakCount = 0;
+        for (int second = 0; second < secondCount; second++) {
+            simulation.runFor(SECOND);
+            peakCount = Math.max(peakCount, countChunks(simulation, false));
+        }
+        return peakCount;
     }
 
     private static long countChunks(Simulation simulation, boolean ofVersions) {
