@@ -40,8 +40,23 @@ Two wrong guesses. The first status after a restart comes from the member's chec
 agent now asks again for up to 5 s while the member has logged more than it knows to be committed. And `hole` as the first cause to be
 tried hid full disks, which also leave holes (`BlockerTest.namesFullDisks`); it is now the last.
 
-Not solved: a run that ends normally leaves no spool, so after a restore its successor continues the stream and declares the lost span
-empty. A boundary file that outlives runs would report false holes after a table is dropped and created again, as tables have no identity.
+## Runs that leave no spool
+
+A run that ended normally, or read files or a topic, left no evidence. After a restore its successor declared the lost span empty.
+`BoundaryFile` now keeps each stream's acknowledged boundary, and a missing span before it is filled only by input that covers it.
+
+| Question | Options | Choice |
+|---|---|---|
+| Which table is it? | The names give false holes in a new cluster. The cluster's token can be rotated, and outlives an erased `nodes` directory. | The catalog stores the table's creation time, which a restore preserves. Tables of b29907f have 0. |
+| What is stored? | With the boundary alone, files that are sent again leave holes between them, since no file covers the gap before its first row. | Also the latest 10,000 of those gaps, which a later run declares empty again. |
+| Which boundary? | The last one sent, or the latest acknowledged out of order, gives a false hole after a kill. | The one before which all segments are acknowledged. |
+| When? | A sync per boundary would be 20 per second on the thread that sends. | Every second without a spool, before Kafka's offsets are committed, and before a spool is deleted. |
+| Where? | In `spool`, whose mode of 700 would fail the file ingests of other users. | Its own directory, and the user's state directory if that is read-only. |
+
+The first tests also failed in a way that was not expected: a file ingest just after a restart took the member's stale frontier, and got
+`CONFLICT`. The stored boundary now makes it ask again.
+
+Not covered: the last second of a killed run without a spool, an agent on another machine, and sources other than `ingest`.
 
 ## Tests
 
@@ -51,4 +66,5 @@ empty. A boundary file that outlives runs would report false holes after a table
 | `PausedSiteTest.inputThatIsRepeatedAfterResume...` | `--resume skipped 3 rows of committed spans`, of which two were never committed |
 | `RestoredClusterTest.resumeSendsAgainWhatOnlyTheSpoolCallsCommitted` | `--resume skipped 3 rows`; expected 1 |
 | `RestoredClusterTest.aSpanThatTheInputLacksIsNamed...` | `acknowledged 0 rows`, and no word of the span |
+| `RestoredClusterTest.theSuccessorOfARunThatEndedNormally...`, `filesThatAreSentAgain...` | Run just before the boundary file existed: `acknowledged 1 rows`, and no word of the span |
 | `RestoredClusterTest.runningSourcesAreAcknowledgedAgain...` | No acknowledgement within 60 s |

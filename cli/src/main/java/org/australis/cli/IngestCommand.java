@@ -2,6 +2,7 @@ package org.australis.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
@@ -215,7 +217,24 @@ final class IngestCommand implements Callable<Integer> {
                 close ? Timestamps.END : until,
                 resume,
                 Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")),
-                !noSpool && kafka.topic == null);
+                !noSpool && kafka.topic == null,
+                listBoundaryDirectories());
+    }
+
+    /** The last one is in the user's state directory, for a cluster directory that is read-only. */
+    private List<Path> listBoundaryDirectories() {
+        String stateHome = Objects.requireNonNullElse(System.getenv("XDG_STATE_HOME"), "");
+        Path stateDirectory =
+                stateHome.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(stateHome);
+        UUID clusterKey = UUID.nameUUIDFromBytes(
+                cluster.path.toAbsolutePath().normalize().toString().getBytes(StandardCharsets.UTF_8));
+        // The name of a table's spool directory has no dot.
+        return Stream.concat(
+                        Stream.ofNullable(spoolDirectory).map(directory -> directory.resolve(".boundaries")),
+                        Stream.of(
+                                cluster.path.resolve("boundaries"),
+                                stateDirectory.resolve("australis", "boundaries", clusterKey.toString())))
+                .toList();
     }
 
     private KafkaInput createKafkaInput(String topic, IngestOptions options, PrintWriter messages) throws IOException {

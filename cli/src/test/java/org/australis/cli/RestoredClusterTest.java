@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
@@ -16,6 +17,8 @@ import org.australis.server.NodeServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sources after the cluster is restored from a copy that lacks acknowledged rows. */
 @Timeout(120)
@@ -90,6 +93,85 @@ class RestoredClusterTest extends SingleNodeFixture {
                 Thread.sleep(100);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"files", "pipe", "unspooled"})
+    void theSuccessorOfARunThatEndedNormallyNamesTheLostSpan(String table) throws Exception {
+        createTable(table, 1);
+        ingestRow(table, "1,1,10", 2);
+        restartNode(this::saveCopy);
+        ingestRow(table, "2,1,30", 5);
+        restartNode(this::restoreCopy);
+
+        assertThat(ingestRow(table, "6,1,60", 7)).contains("lacks " + HOLE);
+        assertThat(ingestRow(table, "2,1,30", 5)).doesNotContain("lacks");
+        assertThat(readRecordUntil(table, 7)).isEqualTo("1,11,10 1,11,30 1,11,60");
+    }
+
+    @Test
+    void filesThatAreSentAgainLeaveNoHoleBetweenThem() throws Exception {
+        createTable("repeated", 1, 2);
+        restartNode(this::saveCopy);
+        List<Path> files = List.of(writeFile("1,1,10"), writeFile("3,2,30"), writeFile("5,1,50"));
+        files.forEach(
+                file -> runCommand("ingest", "repeated", file, "--all-streams").assertSuccess());
+        restartNode(this::restoreCopy);
+
+        for (Path file : List.of(files.get(2), files.get(0))) {
+            assertThat(runCommand("ingest", "repeated", file, "--all-streams")
+                            .assertSuccess()
+                            .errors())
+                    .contains("lacks");
+        }
+        assertThat(runCommand("ingest", "repeated", files.get(1), "--all-streams")
+                        .assertSuccess()
+                        .errors())
+                .doesNotContain("lacks");
+        assertThat(readRecordUntil("repeated", 5)).isEqualTo("1,11,10 2,12,30");
+    }
+
+    @Test
+    void aNewTableWithTheSameNamesHasNoHole() throws Exception {
+        restartNode(this::saveCopy);
+        createTable("recreated", 1);
+        ingestRow("recreated", "3,1,30", 5);
+        restartNode(this::restoreCopy);
+        createTable("recreated", 1);
+
+        assertThat(ingestRow("recreated", "6,1,60", 7)).doesNotContain("lacks");
+        assertThat(readRecordUntil("recreated", 7)).isEqualTo("1,11,60");
+    }
+
+    /** A regular file in place of the directory makes it unwritable for root too. */
+    @Test
+    void boundariesAreStoredInTheHomeDirectoryIfTheClusterDirectoryIsNotWritable(@TempDir Path home) throws Exception {
+        Path boundaryDirectory = directory.resolve("boundaries");
+        Directories.deleteRecursively(boundaryDirectory);
+        Files.createFile(boundaryDirectory);
+        String originalHome = System.setProperty("user.home", home.toString());
+        try {
+            createTable("unwritable", 1);
+            ingestRow("unwritable", "1,1,10", 2);
+            restartNode(this::saveCopy);
+            ingestRow("unwritable", "2,1,30", 5);
+            restartNode(this::restoreCopy);
+            assertThat(ingestRow("unwritable", "6,1,60", 7)).contains("lacks " + HOLE);
+        } finally {
+            System.setProperty("user.home", originalHome);
+            Files.delete(boundaryDirectory);
+        }
+    }
+
+    /** Returns the messages of a run that ends normally. The table's name selects the kind of input. */
+    private static String ingestRow(String table, String row, int untilSecond) throws IOException {
+        String until = "--until=" + formatTime(untilSecond);
+        CommandResult result = switch (table) {
+            case "pipe" -> runWithInput(formatRows(row), "ingest", table, until);
+            case "unspooled" -> runWithInput(formatRows(row), "ingest", table, until, "--no-spool");
+            default -> runCommand("ingest", table, writeFile(row), until);
+        };
+        return result.assertSuccess().errors();
     }
 
     private interface FileAction {

@@ -150,6 +150,64 @@ class RequestMemoryTest {
                 () -> post("/v1/tables/wide/segments", body).join().statusCode() == 200);
     }
 
+    @Test
+    void queriesAndViewsBeyondTheLimitsAreRefused() {
+        assertLimit(2_000, index -> "CREATE VIEW v" + index + " AS SELECT beam FROM beams", "at most 2000 views");
+        assertLimit(
+                2_000,
+                index -> "CREATE QUERY q" + index + " WITH (replicas = 1) AS SELECT beam FROM beams",
+                "at most 5000 queries");
+        client.executeSql("DROP QUERY q0 PURGE; CREATE QUERY q0 WITH (replicas = 1) AS SELECT snr FROM beams");
+    }
+
+    /** A table of 1,000 columns is small when compressed, and takes 100 kB of the heap. */
+    @Test
+    void aCatalogThatIsFullOfWideTablesRefusesMoreAndSurvivesAllKindsOfRequestAtOnce() {
+        assertResponse(post("/v1/sql", formatCreations(0, STREAM_COUNT)), 200, "created stream '29999'");
+        String columns = join(0, 999, index -> ", c" + index + " INT", "");
+        assertLimit(100, index -> "CREATE TABLE w" + index + " (ts TIMESTAMP(6)" + columns + ")", "bytes uncompressed");
+
+        String segments = formatSegments(0, "1");
+        String script = "/* é€" + " ".repeat((16 << 20) - 20) + "*/ SHOW TABLES";
+        List<Runnable> requests = List.of(
+                () -> runConcurrently(4, _ -> createPost("/v1/tables/beams/segments", segments)),
+                () -> runConcurrently(4, _ -> createRequest("/v1/status")),
+                () -> runConcurrently(4, _ -> createPost("/v1/sql", "SHOW STREAMS")),
+                () -> runConcurrently(2, _ -> createPost("/v1/sql", "SHOW TABLES" + " ".repeat(7 << 20))),
+                () -> executeUnlessUnavailable(script));
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            requests.stream()
+                    .map(request -> CompletableFuture.runAsync(request, threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        client.executeSql("DROP TABLE w0");
+    }
+
+    @Test
+    void tablesBeyondTheLimitAreRefused() {
+        assertLimit(1_000, index -> "CREATE TABLE t" + index + " (ts TIMESTAMP(6))", "at most 2000 tables");
+    }
+
+    /** Sends up to 30 scripts of {@code statementCount} statements, until one is refused. */
+    private void assertLimit(int statementCount, IntFunction<String> formatter, String expectedText) {
+        CompletableFuture<HttpResponse<String>> response;
+        int from = 0;
+        do {
+            response = post("/v1/sql", join(from, from + statementCount, formatter, ";"));
+            from += statementCount;
+        } while (response.join().statusCode() == 200 && from < 30 * statementCount);
+        assertResponse(response, 413, expectedText);
+    }
+
+    private void executeUnlessUnavailable(String sql) {
+        try {
+            client.executeSql(sql);
+        } catch (AustralisException error) {
+            assertThat(error.code()).as(error.getMessage()).isEqualTo(AustralisException.Code.UNAVAILABLE);
+        }
+    }
+
     private void runConcurrently(int requestCount, IntFunction<HttpRequest.Builder> requests) {
         List<CompletableFuture<HttpResponse<String>>> responses = IntStream.range(0, requestCount)
                 .mapToObj(requests)

@@ -13,6 +13,7 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.metadata.TableIdentityEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Monotonicity;
@@ -151,7 +152,8 @@ public final class AdminService {
                             .toList(),
                     membersByRegion,
                     endpoint.environment().clock().wallNanos(),
-                    !catalog.isSynchronizedSince(requestNanos));
+                    !catalog.isSynchronizedSince(requestNanos),
+                    TableIdentityEntry.findCreationTime(snapshot, name));
         });
     }
 

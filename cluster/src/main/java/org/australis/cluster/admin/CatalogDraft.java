@@ -12,16 +12,12 @@ import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.SchemaEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.metadata.ViewEntry;
-import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to tables, views and queries that will be submitted as one transaction. Reads see the earlier changes. */
 final class CatalogDraft implements SqlCatalog {
-    /** Every node holds the catalog in memory, and a voter writes it as one record. */
-    private static final long MAX_CATALOG_BYTES = 24 << 20;
-
     private final CatalogState baseState;
     private final Transaction transaction = Transaction.create();
     private CatalogState state;
@@ -49,12 +45,16 @@ final class CatalogDraft implements SqlCatalog {
     <T> void putEntry(CatalogKind<T> kind, String name, T value) {
         Transaction change = Transaction.create();
         change.put(kind, name, value);
-        if (state.getEntryVersion(kind, name) == 0
-                && state.getSizeBytes() + change.getSizeBytes() > MAX_CATALOG_BYTES) {
-            throw new AustralisException(
-                    AustralisException.Code.LIMIT_EXCEEDED,
-                    "'" + name + "' would make the catalog larger than its limit of " + MAX_CATALOG_BYTES + " bytes");
+        if (state.getEntryVersion(kind, name) == 0) {
+            CatalogLimits.checkNewEntry(Objects.requireNonNull(state.apply(change)), kind, name);
         }
+        applyChange(kind, name, change);
+    }
+
+    /** Puts a small entry that belongs to one just put. It checks no limit, so that the statement applies completely. */
+    <T> void putCompanionEntry(CatalogKind<T> kind, String name, T value) {
+        Transaction change = Transaction.create();
+        change.put(kind, name, value);
         applyChange(kind, name, change);
     }
 

@@ -7,6 +7,7 @@ import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
+import org.australis.cluster.metadata.TableIdentityEntry;
 import org.australis.cluster.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
@@ -18,8 +19,10 @@ import org.australis.sql.statement.Statement;
 /** Applies the statements on tables and views, ALTER QUERY and DROP QUERY, to a draft. Each returns its message. */
 final class SchemaEditor {
     private final CatalogDraft draft;
+    private final long wallNanos;
 
-    SchemaEditor(CatalogDraft draft) {
+    SchemaEditor(CatalogDraft draft, long wallNanos) {
+        this.wallNanos = wallNanos;
         this.draft = draft;
     }
 
@@ -42,6 +45,7 @@ final class SchemaEditor {
     private String createTable(TableDefinition definition) {
         requireUnusedName(definition.name());
         draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
+        draft.putCompanionEntry(TableIdentityEntry.KIND, definition.name(), new TableIdentityEntry(wallNanos));
         return "created table " + definition.name();
     }
 
@@ -123,6 +127,7 @@ final class SchemaEditor {
             }
         }
         draft.deleteEntry(TableEntry.KIND, name);
+        draft.deleteEntry(TableIdentityEntry.KIND, name);
         draft.deleteEntry(ReferenceTableEntry.KIND, name);
         return "dropped table " + name;
     }

@@ -67,7 +67,8 @@ final class SchemaStatements {
 
     private Outcome applyStatements(
             List<Statement> statements, CatalogDraft draft, InputTimes inputTimes, Set<String> unreachableNodes) {
-        SchemaEditor editor = new SchemaEditor(draft);
+        SchemaEditor editor =
+                new SchemaEditor(draft, endpoint.environment().clock().wallNanos());
         QueryCreator queryCreator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         List<StatementResult> results = new ArrayList<>();
         try {

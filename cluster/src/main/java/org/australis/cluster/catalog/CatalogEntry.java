@@ -21,6 +21,7 @@ final class CatalogEntry {
     private final long version;
     private final byte[] value;
     private @Nullable Object decodedValue;
+    private int jsonBytes;
 
     CatalogEntry(String key, long version, byte[] value) {
         this.key = key;
@@ -67,13 +68,24 @@ final class CatalogEntry {
     /** Synchronized because planning reads snapshots outside the event loop. */
     synchronized <T> T decodeValue(Class<T> type) {
         if (decodedValue == null) {
-            try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(value))) {
-                decodedValue = Json.decode(input.readAllBytes(), type);
-            } catch (IOException exception) {
-                throw new AustralisException(
-                        AustralisException.Code.CORRUPT, "catalog entry " + key + " cannot be inflated", exception);
-            }
+            decodedValue = Json.decode(inflateValue(), type);
         }
         return type.cast(decodedValue);
+    }
+
+    synchronized int computeJsonBytes() {
+        if (jsonBytes == 0) {
+            jsonBytes = inflateValue().length;
+        }
+        return jsonBytes;
+    }
+
+    private byte[] inflateValue() {
+        try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(value))) {
+            return input.readAllBytes();
+        } catch (IOException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.CORRUPT, "catalog entry " + key + " cannot be inflated", exception);
+        }
     }
 }

@@ -117,6 +117,13 @@ public final class CatalogState implements CatalogSnapshot {
                 .sum();
     }
 
+    /** Returns the size of the inflated values, to which their heap size is roughly proportional. */
+    public long computeJsonBytes() {
+        return entriesByKey.values().stream()
+                .mapToLong(CatalogEntry::computeJsonBytes)
+                .sum();
+    }
+
     /** Returns whether {@code delta} comes from a state with another history. */
     boolean conflictsWith(CatalogDelta delta) {
         return hashes.conflictsWith(delta.getHashes());

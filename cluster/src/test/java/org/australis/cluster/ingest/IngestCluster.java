@@ -212,7 +212,8 @@ final class IngestCluster {
                         .toList(),
                 membersByRegion,
                 0,
-                false);
+                false,
+                0);
     }
 
     private boolean reachesCatalog(String node) {

@@ -84,13 +84,17 @@ public final class Ingest {
         RunDirectory directory =
                 options.usesSpool() && options.isUnbounded() ? RunDirectory.selectNew(root, table) : null;
         AbandonedRowFile abandonedRows = new AbandonedRowFile(root, target.getTable(), messages);
+        BoundaryFile boundaryFile =
+                new BoundaryFile(options.boundaryDirectories(), table, target.getCreationTime(), messages);
+        AcknowledgedBoundary acknowledged = new AcknowledgedBoundary(boundaryFile);
         try (IngestProgress progress = new IngestProgress(messages, abandonedRows);
-                SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, progress, messages);
+                SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, boundaryFile, progress, messages);
                 Source source = target.openSource(createSourceOptions(directory)
                         .withPauseHandler(progress.createPauseHandler(true))
                         .withHoleListener(recovery::reportHole));
                 RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, target.createSkewFilter())) {
-            StreamPump pump = new StreamPump(target, options, source, progress, recovery, directory, abandonedRows);
+            StreamPump pump =
+                    new StreamPump(target, options, source, progress, recovery, directory, abandonedRows, acknowledged);
             try {
                 for (StreamDescription stream : streams) {
                     pump.addStream(stream);
@@ -103,9 +107,11 @@ public final class Ingest {
                 if (directory != null && options.mode() == IngestOptions.Mode.UNREPEATABLE && !progress.hasFailure()) {
                     source.sync();
                 } else if (directory != null && INPUT_ERROR_CODES.contains(exception.code())) {
-                    discardUnsentRows(source, progress, directory);
+                    discardUnsentRows(source, progress, directory, acknowledged);
                 }
                 throw exception;
+            } finally {
+                acknowledged.storeBoundary();
             }
             if (directory != null) {
                 source.sync();
@@ -129,7 +135,8 @@ public final class Ingest {
     }
 
     /** After an error in the input, the next run has corrected input, which must not be mixed with these rows. */
-    private void discardUnsentRows(Source source, IngestProgress progress, RunDirectory directory)
+    private void discardUnsentRows(
+            Source source, IngestProgress progress, RunDirectory directory, AcknowledgedBoundary acknowledged)
             throws InterruptedException {
         source.releaseHeldRows(Timestamps.END);
         boolean hasAllOutcomes = progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS);
@@ -137,6 +144,7 @@ public final class Ingest {
         if (!hasAllOutcomes) {
             messages.accept(directory.path() + " keeps the unacknowledged segments for the next ingest");
         } else if (!progress.hasFailure()) {
+            acknowledged.storeBoundary();
             directory.deleteFiles();
         }
     }

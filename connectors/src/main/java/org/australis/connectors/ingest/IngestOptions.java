@@ -1,6 +1,7 @@
 package org.australis.connectors.ingest;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -12,6 +13,7 @@ import java.util.Map;
  * @param skipsCommittedSpans whether rows of committed spans are counted and skipped, and not compared
  * @param spoolRoot the directory of the spools and of the abandoned rows
  * @param usesSpool whether unbounded input is spooled and the spools of earlier runs are read
+ * @param boundaryDirectories where the acknowledged boundaries are stored, in the order of preference
  */
 public record IngestOptions(
         Map<String, String> layoutOptions,
@@ -22,7 +24,8 @@ public record IngestOptions(
         long finalBoundary,
         boolean skipsCommittedSpans,
         Path spoolRoot,
-        boolean usesSpool) {
+        boolean usesSpool,
+        List<Path> boundaryDirectories) {
     /** The kind of input. */
     public enum Mode {
         /** It is read whole and sorted. */

@@ -49,6 +49,10 @@ final class IngestTarget {
         return description.definition();
     }
 
+    long getCreationTime() {
+        return description.creationTime();
+    }
+
     ClockSkewFilter createSkewFilter() {
         return new ClockSkewFilter(getTable(), nodeClockOffset);
     }

@@ -9,12 +9,13 @@ import org.australis.core.time.Timestamps;
  * What exists of a stream when a run begins to send to it. Only the cluster says what is committed: a spool adds its
  * pending segments, and the boundary at which its producer continues.
  *
- * @param boundary the end of the last span that is committed or that a spool knows of
+ * @param boundary the end of the last span that is committed or that an earlier run has recorded
  * @param presentSpans the committed spans and those of spooled segments
  * @param abandonedSpans the spans in which the record can have no row, apart from those of spooled segments
- * @param hasSpool whether a spool knows the stream, so that each missing span was once sent and may have had rows
+ * @param sentEnd each missing span before it was once sent, and may have had rows
+ * @param emptySpans the spans that an earlier run has sent without rows
  */
-record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, boolean hasSpool) {
+record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, long sentEnd, SpanSet emptySpans) {
     /** Returns the spans before {@link #boundary} that only the input can supply. */
     List<Span> listMissingSpans() {
         return presentSpans.findGaps(Timestamps.BEGINNING, boundary);

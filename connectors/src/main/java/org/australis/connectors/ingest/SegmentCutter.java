@@ -95,6 +95,11 @@ final class SegmentCutter {
         }
     }
 
+    /** Returns the time of the earliest row read, or END. */
+    long getInputStart() {
+        return inputStart;
+    }
+
     /** Declares that the input ends after its last row, or at {@code boundary} if that is later. */
     void endInput(long boundary) {
         inputEnd = Math.max(boundary, inputRowsEnd);

@@ -38,6 +38,7 @@ final class SpoolRecovery implements AutoCloseable {
      * The spool of an ended run.
      *
      * @param heldRows the rows of the streams that this run has not resumed
+     * @param boundaries the end of its last segment, by stream
      * @param heldEnd the end of all held rows
      * @param unconfirmedBoundaries the acknowledged boundaries, by stream, that the cluster has not shown. The spool is
      *     the only evidence that the span before each is not empty.
@@ -47,10 +48,12 @@ final class SpoolRecovery implements AutoCloseable {
             Source source,
             CompletableFuture<Void> completion,
             Map<String, Batch> heldRows,
+            Map<String, Long> boundaries,
             long heldEnd,
             Map<String, Long> unconfirmedBoundaries) {}
 
     private final IngestTarget target;
+    private final BoundaryFile boundaryFile;
     private final IngestProgress progress;
     private final Consumer<String> messages;
     private final List<RunDirectory> unopenedDirectories;
@@ -63,14 +66,19 @@ final class SpoolRecovery implements AutoCloseable {
     private int remainingRefreshCount = MAX_REFRESH_COUNT;
 
     SpoolRecovery(
-            IngestTarget target, List<RunDirectory> directories, IngestProgress progress, Consumer<String> messages) {
+            IngestTarget target,
+            List<RunDirectory> directories,
+            BoundaryFile boundaryFile,
+            IngestProgress progress,
+            Consumer<String> messages) {
+        this.boundaryFile = boundaryFile;
         this.target = target;
         this.progress = progress;
         this.messages = messages;
         unopenedDirectories = new ArrayList<>(directories);
     }
 
-    /** Opens the spools of a stream, and combines them with its status. */
+    /** Opens the spools of a stream, and combines them with its history and its status. */
     ResumePoint resumeStream(StreamDescription description) throws InterruptedException {
         StreamStatus status = target.fetchInitialStatus(description);
         String stream = description.name();
@@ -79,8 +87,10 @@ final class SpoolRecovery implements AutoCloseable {
                 tryOpenSpool(directory);
             }
         }
+        StreamHistory history = boundaryFile.getHistory(stream);
+        long acknowledgedBoundary = Math.max(history.boundary(), findAcknowledgedBoundary(stream));
         // A member that has just restarted knows its log, but not yet how much of it is committed.
-        while (status.findLastBoundary() < Math.min(status.liveFrontier(), findAcknowledgedBoundary(stream))
+        while (status.findLastBoundary() < Math.min(status.liveFrontier(), acknowledgedBoundary)
                 && remainingRefreshCount-- > 0) {
             Thread.sleep(IngestTarget.RETRY_DELAY);
             target.refreshStatuses();
@@ -94,10 +104,13 @@ final class SpoolRecovery implements AutoCloseable {
         // A recovered segment stores its own abandoned rows.
         pendingSpans.getOrDefault(stream, List.of()).forEach(span -> abandonedSpans.remove(span.from(), span.to()));
         return new ResumePoint(
-                Math.max(status.findLastBoundary(), boundaries.getOrDefault(stream, Timestamps.BEGINNING)),
+                Math.max(
+                        status.findLastBoundary(),
+                        Math.max(history.boundary(), boundaries.getOrDefault(stream, Timestamps.BEGINNING))),
                 presentSpans,
                 abandonedSpans,
-                boundaries.containsKey(stream));
+                boundaries.containsKey(stream) ? Timestamps.END : history.boundary(),
+                history.collectEmptySpans());
     }
 
     /** Returns the held rows of a resumed stream that no spooled segment has. */
@@ -169,6 +182,10 @@ final class SpoolRecovery implements AutoCloseable {
                     && spool.heldEnd() <= sentTime) {
                 source.sync();
                 spool.source().sync();
+                spool.boundaries()
+                        .forEach((stream, boundary) ->
+                                boundaryFile.addUpdate(List.of(stream), new StreamHistory(boundary, List.of())));
+                boundaryFile.syncUpdates();
                 openSpools.remove(spool);
                 spool.directory().deleteFiles();
                 spool.source().close();
@@ -258,8 +275,14 @@ final class SpoolRecovery implements AutoCloseable {
                 .max()
                 .orElse(Timestamps.BEGINNING);
         CompletableFuture<Void> completion = source.getRecoveryCompletion();
-        openSpools.add(
-                new OpenSpool(directory, source, completion, heldRows, heldEnd, findUnconfirmedBoundaries(recovery)));
+        openSpools.add(new OpenSpool(
+                directory,
+                source,
+                completion,
+                heldRows,
+                Map.copyOf(recovery.boundaries()),
+                heldEnd,
+                findUnconfirmedBoundaries(recovery)));
         CompletableFuture<Void> _ = progress.addSegment(0, Timestamps.BEGINNING, completion);
         messages.accept("recovered " + recovery.segmentCount() + " unacknowledged segments and " + allRows.rowCount()
                 + " unsent rows from " + directory.path());

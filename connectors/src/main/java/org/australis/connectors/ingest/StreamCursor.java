@@ -1,5 +1,6 @@
 package org.australis.connectors.ingest;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -49,24 +50,27 @@ final class StreamCursor {
         if (!missingSpans.isEmpty() && inputStart < to) {
             rewindToMissingSpan(inputStart);
         }
-        if (!missingSpans.isEmpty() && resumePoint.hasSpool()) {
-            missingSpans.intersect(inputEnd, Timestamps.END).forEach(span -> excludedSpans.add(span.from(), span.to()));
+        missingSpans
+                .intersect(inputEnd, resumePoint.sentEnd())
+                .forEach(span -> excludedSpans.add(span.from(), span.to()));
+        List<Span> spans = new ArrayList<>();
+        for (Span span : missingSpans.intersect(Timestamps.BEGINNING, Math.min(boundary, to))) {
+            spans.addAll(resumePoint.emptySpans().intersect(span.from(), span.to()));
         }
-        List<Span> spans = excludedSpans.findGaps(boundary, to);
+        spans.addAll(excludedSpans.findGaps(boundary, to));
         boundary = Math.max(boundary, to);
         for (Span span : spans) {
             missingSpans.remove(span.from(), span.to());
-            sentBoundary = span.to();
+            sentBoundary = Math.max(sentBoundary, span.to());
         }
         return spans;
     }
 
-    /** Without a spool, input that begins inside a hole continues the span before the hole, so the gap is empty. */
+    /** Input that begins inside a hole continues the last span that was sent, so the gap after that is empty. */
     private void rewindToMissingSpan(long inputStart) {
         missingSpans.toList().stream()
                 .filter(span -> span.to() > inputStart)
                 .findFirst()
-                .ifPresent(
-                        span -> announceRow(resumePoint.hasSpool() ? Math.max(span.from(), inputStart) : span.from()));
+                .ifPresent(span -> announceRow(Math.max(span.from(), Math.min(inputStart, resumePoint.sentEnd()))));
     }
 }

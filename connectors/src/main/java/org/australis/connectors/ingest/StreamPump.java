@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Moves rows from a feed through a sorter to a source. It sets a boundary at most every 50 ms, unless it is behind. */
 final class StreamPump {
     private static final long BOUNDARY_INTERVAL_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final long STORE_INTERVAL_NANOS = Timestamps.SECOND;
     private static final long SEGMENT_BYTES = 512 << 10;
 
     private final IngestTarget target;
@@ -29,12 +30,13 @@ final class StreamPump {
     private final AbandonedRowFile abandonedRows;
     private final List<String> unlistedStreams = new ArrayList<>();
     private final RepeatedRowFilter repeatedRowFilter = new RepeatedRowFilter();
-    private final AcknowledgedBoundary acknowledged = new AcknowledgedBoundary();
+    private final AcknowledgedBoundary acknowledged;
     private final SegmentCutter cutter;
     private final RowSorter sorter = new RowSorter(RowSorter.MAX_BYTES);
     private long sentBoundary = Timestamps.BEGINNING;
     private long paceStartTime = Timestamps.BEGINNING;
     private long paceStartNanos;
+    private long storeDeadlineNanos = System.nanoTime();
 
     StreamPump(
             IngestTarget target,
@@ -43,7 +45,9 @@ final class StreamPump {
             IngestProgress progress,
             SpoolRecovery recovery,
             @Nullable RunDirectory directory,
-            AbandonedRowFile abandonedRows) {
+            AbandonedRowFile abandonedRows,
+            AcknowledgedBoundary acknowledged) {
+        this.acknowledged = acknowledged;
         this.abandonedRows = abandonedRows;
         this.recovery = recovery;
         this.directory = directory;
@@ -85,7 +89,7 @@ final class StreamPump {
                 sendDeadlineNanos = System.nanoTime() + BOUNDARY_INTERVAL_NANOS;
                 sendRowsBefore(Math.min(completeTime, pacedTime));
                 heldBytesAfterSend = sorter.getHeldBytes();
-                feed.recordAcknowledgement(acknowledged.findBoundary());
+                recordAcknowledgements(feed);
             } else if (feed.hasEnded() || completeTime > pacedTime) {
                 TimeUnit.NANOSECONDS.sleep(timeoutNanos);
             } else {
@@ -104,10 +108,21 @@ final class StreamPump {
             sendSegments(Batch.EMPTY, options.finalBoundary());
         }
         progress.waitForAcknowledgements();
-        feed.recordAcknowledgement(acknowledged.findBoundary());
+        acknowledged.storeBoundary();
+        feed.recordAcknowledgement(acknowledged.getStoredBoundary());
         feed.finishInput();
         recovery.reportMissingSpans(cutter.listCursors());
         recovery.deleteFinishedSpools(source, Timestamps.END, cutter);
+    }
+
+    /** A feed releases only input whose boundary is stored. While a run has a spool, that stores the boundary. */
+    private void recordAcknowledgements(RowFeed feed) {
+        acknowledged.advanceBoundary();
+        if (directory == null && System.nanoTime() - storeDeadlineNanos >= 0) {
+            acknowledged.storeBoundary();
+            storeDeadlineNanos = System.nanoTime() + STORE_INTERVAL_NANOS;
+        }
+        feed.recordAcknowledgement(acknowledged.getStoredBoundary());
     }
 
     /** Once the feed has ended, this includes the recovered rows, which may lie after a span that the input lacks. */
@@ -200,7 +215,8 @@ final class StreamPump {
     private void sendSegments(Batch rows, long to) throws InterruptedException {
         listNewStreams();
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
-        for (SegmentCutter.Segment segment : cutter.cutSegments(rows, to)) {
+        List<SegmentCutter.Segment> segments = cutter.cutSegments(rows, to);
+        for (SegmentCutter.Segment segment : segments) {
             if (segment.endsResend()) {
                 progress.waitForAcknowledgements();
             }
@@ -212,7 +228,7 @@ final class StreamPump {
                 progress.waitForAcknowledgements();
             }
         }
-        acknowledged.addSegments(to, acknowledgements);
+        acknowledged.addSegments(to, segments, cutter.getInputStart(), acknowledgements);
         sentBoundary = to;
     }
 }

@@ -130,13 +130,15 @@ public final class AdminMethods {
      * @param membersByRegion the nodes of each region's ingest partition, primary first
      * @param clockTime the answering node's wall clock
      * @param mayBeStale whether the answering node could not confirm its copy of the catalog with the leader
+     * @param creationTime distinguishes the table from others of its name, in any cluster; a restore preserves it
      */
     public record TableDescription(
             TableDefinition definition,
             List<StreamDescription> streams,
             Map<String, List<String>> membersByRegion,
             long clockTime,
-            boolean mayBeStale) {}
+            boolean mayBeStale,
+            long creationTime) {}
 
     /** A stream. {@code site} is empty if it has none, and {@code start} is the time before which it has no rows. */
     public record StreamDescription(String name, String site, String region, long start) {}
