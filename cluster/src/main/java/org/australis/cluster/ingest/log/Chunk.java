@@ -3,6 +3,7 @@ package org.australis.cluster.ingest.log;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
@@ -36,6 +37,10 @@ public final class Chunk {
     private long indexPosition;
     /** Of the last computation. It is kept while the chunk is sealed. */
     private long streamSetBytes;
+    /** Built on the first lookup, and kept while the chunk is loaded. */
+    private @Nullable StreamIndex streamIndex;
+    /** The streams with rows. It is set by a lookup in the sealed chunk, and kept when the chunk is unloaded. */
+    private @Nullable BitSet sealedStreams;
 
     private Chunk(Storage storage, String path, long firstIndex, long priorRowsEnd) {
         this.storage = storage;
@@ -171,6 +176,24 @@ public final class Chunk {
         return entries;
     }
 
+    /** Returns false only if no entry has rows of {@code streams}. It does no I/O. */
+    boolean mayHaveRowsOf(BitSet streams) {
+        return sealedStreams == null || sealedStreams.intersects(streams);
+    }
+
+    /** Returns a superset of the offsets of the segments that have rows and one of {@code streams}. */
+    BitSet findOffsets(BitSet streams) {
+        load();
+        if (streamIndex == null) {
+            streamIndex = new StreamIndex();
+        }
+        streamIndex.addEntries(entries);
+        if (summary != null) {
+            sealedStreams = streamIndex.getStreams();
+        }
+        return streamIndex.findOffsets(streams);
+    }
+
     EncodedEntry readEntry(long index) {
         RecordFile source = load();
         int offset = (int) (index - firstIndex);
@@ -221,6 +244,8 @@ public final class Chunk {
         }
         entries.subList(entryCount, entries.size()).clear();
         positions.size(entryCount);
+        streamIndex = null;
+        sealedStreams = null;
         summary = null;
     }
 
@@ -235,6 +260,7 @@ public final class Chunk {
             file = null;
             entries = new ArrayList<>();
             positions = new LongArrayList();
+            streamIndex = null;
         }
     }
 

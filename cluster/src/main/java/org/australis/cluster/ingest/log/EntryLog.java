@@ -1,17 +1,20 @@
 package org.australis.cluster.ingest.log;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Entries by index, in chunk files. The entries from {@link #getContiguousStart} on have no gap. Older ones may be
@@ -234,12 +237,22 @@ public final class EntryLog {
      * read entries.
      */
     public void visitSegments(long minIndex, long from, long to, SegmentVisitor visitor) {
+        visitSegments(minIndex, from, to, null, visitor);
+    }
+
+    /** Like the other overload, but may skip the segments that have none of {@code streams}, unless that is null. */
+    public void visitSegments(long minIndex, long from, long to, @Nullable BitSet streams, SegmentVisitor visitor) {
         for (Chunk chunk : chunks.descendingMap().values()) {
             ChunkSummary summary = chunk.getSummary();
-            if (summary == null || summary.mayHaveRowsIn(from, to)) {
+            if ((summary == null || summary.mayHaveRowsIn(from, to))
+                    && (streams == null || chunk.mayHaveRowsOf(streams))) {
                 List<LogEntry> entries = loadChunk(chunk.getFirstIndex()).getEntries();
                 int minOffset = (int) Math.max(0, minIndex - chunk.getFirstIndex());
-                for (int offset = entries.size() - 1; offset >= minOffset; offset--) {
+                IntUnaryOperator findPrevious =
+                        streams == null ? IntUnaryOperator.identity() : chunk.findOffsets(streams)::previousSetBit;
+                for (int offset = findPrevious.applyAsInt(entries.size() - 1);
+                        offset >= minOffset;
+                        offset = findPrevious.applyAsInt(offset - 1)) {
                     if (entries.get(offset) instanceof LogEntry.Segment segment
                             && segment.mayHaveRowsIn(from, to)
                             && !visitor.visit(chunk.getFirstIndex() + offset, segment)) {

@@ -72,7 +72,7 @@ final class RowLog {
     /** Adds the entries from {@code minIndex} on to {@code actual}, and compares it with {@code expected}. */
     private boolean matchesFingerprint(
             Fingerprint expected, Fingerprint actual, long minIndex, StreamSpan part, StreamColumns columns) {
-        log.visitSegments(minIndex, part.from(), part.to(), (index, stored) -> {
+        log.visitSegments(minIndex, part.from(), part.to(), part.streams(), (index, stored) -> {
             actual.add(part, stored, () -> readRows(index), columns);
             return actual.rowCount <= expected.rowCount;
         });
