@@ -47,16 +47,44 @@ Six nodes, 600 streams, five HTTP requests per second, each resent after a 503, 
 A client checks the size of its own request. The node's refusal alone was not enough: it closes a connection on which data is still
 arriving, and in one of four test runs a refused native script was reported as `unavailable`, probably because the reset discarded the refusal.
 
+## The catalog, and resends
+
+The catalog's limit of 24 MiB counted compressed bytes, and the heap holds decoded entries. Single runs on a loaded machine, with 256 MiB:
+
+| Load, before the limits | Result |
+|---|---|
+| Simple queries, 2,000 per script | About 9 kB each. `OutOfMemoryError` at 22,000. |
+| Tables of 1,000 columns | 100 kB each. 237 MB live at 2,200, where the run ended. |
+| Tables of 3 columns | 114 MB live at 62,000, and a script of 2,000 took 10 s instead of 0.5 s |
+
+Counts alone do not bound wide tables or large plans, and a size alone does not bound the cost per replica or per statement. So
+`CatalogLimits` has both: 5,000 queries, 2,000 tables, 2,000 views, and uncompressed JSON of a tenth of the coordinator's heap.
+
+With 30,000 streams and the catalog at its limits, 114 to 122 MB were live. Fifteen clients then sent all five kinds of request at once. The node
+survived, but the requests of 15 s took 52 s, and it did not answer three native clients within 15 s. The cause was not established;
+the machine had four runnable threads per core, and the heap was nearly full.
+
+A resend of unmergeable segments was quadratic, since each comparison visited every entry of its span. A chunk now has an index by stream,
+which the first resend builds.
+
+| Segments of one request | 1,000 | 2,000 | 4,000 | 8,000 |
+|---|---|---|---|---|
+| Two resends before, in seconds | 0.10, 0.07 | 0.19, 0.14 | 0.49, 0.52 | 2.24, 3.37 |
+| After, at twice the machine's load | 0.32, 0.20 | 0.48, 0.42 | 0.59, 0.26 | 0.39, 0.31 |
+
 ## Limits of this design
 
 - The estimates are constants, not measurements of each object.
 - Segments that cannot be merged (unaligned spans, a table without a stream column, one native segment per stream) cost one log
-  entry each. An entry has a bit set as long as its stream's index, and a resend visits every entry of its span.
-- The number of queries and tables of a cluster is not bounded by the heap.
+  entry each. An entry has a bit set as long as its stream's index. A resend still visits every entry of its span that has over 8 streams, and
+  every digest of a trimmed span.
+- The catalog's limit follows the heap of the coordinator, so it does not protect a node with a smaller one.
+- The caches of ingest partitions and the state of queries are bounded each, not in sum.
 
 ## Tests
 
 | Test | At b29907f |
 |---|---|
-| `RequestMemoryTest`, all three, on a node process with 256 MiB | The node exits with `OutOfMemoryError` during a request |
+| `RequestMemoryTest`, the three tests of requests, on a node process with 256 MiB | The node exits with `OutOfMemoryError` during a request |
+| `RequestMemoryTest`, the tests of the catalog's limits; `SegmentLookupTest` | Written after the measurements above, and not run without the fix |
 | `HttpApiTest.segmentsOfOneSpanKeepTheirOwnStreamsAndErrorPositions` | Guards the merge, which did not exist |
