@@ -7,9 +7,11 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.australis.simulation.invariant.ViolationError;
+import org.australis.simulation.overload.OverloadSimulation;
 import org.australis.simulation.random.FaultKind;
 import org.australis.simulation.random.RandomSimulation;
 import org.australis.simulation.random.Soak;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,6 +45,16 @@ final class SoakCommand implements Callable<Integer> {
     @Option(names = "--default-capacities", description = "Draw no small steps, credit, blocks, spools or quotas.")
     boolean usesDefaultCapacities;
 
+    @Option(
+            names = "--overload",
+            paramLabel = "PERCENT",
+            arity = "0..1",
+            fallbackValue = "70",
+            description = "Instead of random faults, run at this CPU utilization (default: ${FALLBACK-VALUE}) with one"
+                    + " temporary overload, and check the recovery time and the work per input row.")
+    @Nullable
+    Integer utilizationPercent;
+
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
@@ -58,12 +70,17 @@ final class SoakCommand implements Callable<Integer> {
         if (seedCount < 1 || threadCount < 1) {
             throw new ParameterException(spec.commandLine(), "COUNT and --threads must be at least 1");
         }
+        if (utilizationPercent != null) {
+            validateOverloadOptions(utilizationPercent);
+        }
         configureLogging();
         PrintWriter output = spec.commandLine().getOut();
         Soak.Result result = Soak.runSeeds(
                 firstSeed,
                 seedCount,
-                seed -> new RandomSimulation(seed, faultKinds, !usesDefaultCapacities),
+                seed -> utilizationPercent == null
+                        ? new RandomSimulation(seed, faultKinds, !usesDefaultCapacities)
+                        : new OverloadSimulation(seed, utilizationPercent, output::println),
                 threadCount,
                 timeLimit,
                 failure -> {
@@ -83,6 +100,20 @@ final class SoakCommand implements Callable<Integer> {
                         .collect(Collectors.joining(", ")),
                 result.traceHash());
         return result.getFailureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private void validateOverloadOptions(int percent) {
+        int minPercent = OverloadSimulation.MIN_UTILIZATION_PERCENT;
+        int maxPercent = OverloadSimulation.MAX_UTILIZATION_PERCENT;
+        if (percent < minPercent || percent > maxPercent) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--overload must be from " + minPercent + " to " + maxPercent + ", but is " + percent);
+        }
+        if (usesDefaultCapacities || spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
+            throw new ParameterException(
+                    spec.commandLine(), "--overload cannot be combined with --faults or --default-capacities");
+        }
     }
 
     /** Injected faults cause many expected errors, so nothing is logged without {@code --trace}. */

@@ -25,6 +25,7 @@ final class SimulatedConnection implements Transport.Connection {
     private boolean deliversInBackground;
     private long transmissionEndTime;
     private long stallTime;
+    private int backgroundEventCount;
 
     SimulatedConnection(SimulatedTransport transport, SimulatedNetwork network, EventQueue events) {
         this.transport = transport;
@@ -43,7 +44,14 @@ final class SimulatedConnection implements Transport.Connection {
         if (!established) {
             throw new IllegalStateException("send was called before onConnect");
         }
-        transmissionEndTime = Math.max(transmissionEndTime, events.getTime()) + network.recordFrame(frame);
+        chargeFrame(frame);
+        transport.getScheduler().executeFlush(() -> transmitFrame(frame));
+    }
+
+    private void transmitFrame(byte[] frame) {
+        transmissionEndTime = Math.max(transmissionEndTime, events.getTime())
+                + network.recordFrame(
+                        transport.getProcess(), getPeer().transport.getProcess(), frame);
         byte[] deliveredFrame = network.interceptFrame(transport.getScheduler().getProcessName(), frame);
         enqueue(false, () -> getPeer().notifyFrame(deliveredFrame));
     }
@@ -55,7 +63,7 @@ final class SimulatedConnection implements Transport.Connection {
 
     @Override
     public boolean hasUndeliveredFrames() {
-        return getReadDelayNanos() > 0 && peer != null && !peer.packets.isEmpty();
+        return backgroundEventCount > 0 || (getReadDelayNanos() > 0 && peer != null && !peer.packets.isEmpty());
     }
 
     @Override
@@ -64,7 +72,7 @@ final class SimulatedConnection implements Transport.Connection {
             closed = true;
             transport.removeConnection(this);
             if (peer != null) {
-                enqueueClose();
+                transport.getScheduler().executeFlush(this::enqueueClose);
             }
         }
     }
@@ -116,8 +124,26 @@ final class SimulatedConnection implements Transport.Connection {
 
     private void notifyFrame(byte[] frame) {
         if (!closed) {
+            chargeFrame(frame);
             Objects.requireNonNull(handler).onFrame(frame);
         }
+    }
+
+    private void chargeFrame(byte[] frame) {
+        transport.getScheduler().chargeWork(WorkKind.FRAME, 1);
+        transport.getScheduler().chargeWork(WorkKind.FRAME_BYTE, frame.length);
+    }
+
+    private void receivePacket(Packet packet) {
+        if (!deliversInBackground || !transport.getScheduler().isMetered()) {
+            packet.delivery().run();
+            return;
+        }
+        backgroundEventCount++;
+        transport.getScheduler().executeInBackground(Timestamps.BEGINNING, () -> {
+            backgroundEventCount--;
+            packet.delivery().run();
+        });
     }
 
     private void enqueueClose() {
@@ -144,7 +170,7 @@ final class SimulatedConnection implements Transport.Connection {
         while (!packets.isEmpty() && packets.element().arrivalTime() <= events.getTime()) {
             Packet packet = packets.remove();
             if (!receiver.isStopped()) {
-                receiver.executeNetworkEvent(packet.delivery());
+                receiver.executeNetworkEvent(() -> getPeer().receivePacket(packet));
             } else if (!packet.closing()) {
                 // The machine has rebooted and answers with a reset.
                 getPeer().close();

@@ -199,6 +199,7 @@ public final class SimulatedDisk {
 
         @Override
         public File open(String path) {
+            chargeCall(0);
             return new OpenFile(this, path, files.computeIfAbsent(path, key -> new FileContent()));
         }
 
@@ -224,6 +225,7 @@ public final class SimulatedDisk {
 
         @Override
         public void delete(String path) {
+            chargeCall(0);
             List<String> paths = new ArrayList<>(getDescendants(path).keySet());
             paths.add(path);
             for (String deletedPath : paths) {
@@ -254,8 +256,14 @@ public final class SimulatedDisk {
             return SimulatedDisk.this.getUsableBytes();
         }
 
+        void chargeCall(int byteCount) {
+            scheduler.chargeWork(WorkKind.FILE_CALL, 1);
+            scheduler.chargeWork(WorkKind.FILE_BYTE, byteCount);
+        }
+
         /** Operations complete in request order. A crash drops only the callback, a power loss the effect too. */
         void submit(Runnable callback, Runnable effect) {
+            chargeCall(0);
             long latency = random.nextLong(maxSyncNanos / 4, maxSyncNanos + 1);
             lastCompletionTime = Math.max(lastCompletionTime, events.getTime() + latency);
             int expectedPowerLossCount = powerLossCount;
@@ -299,16 +307,19 @@ public final class SimulatedDisk {
                 appendRefused = true;
                 throw new UncheckedIOException(new IOException(path + ": No space left on device"));
             }
+            storage.chargeCall(length);
             requireOpen().append(bytes, offset, length);
         }
 
         @Override
         public void overwrite(long position, byte[] bytes) {
+            storage.chargeCall(bytes.length);
             requireOpen().overwrite(Math.toIntExact(position), bytes);
         }
 
         @Override
         public void read(long position, byte[] target, int offset, int length) {
+            storage.chargeCall(length);
             requireOpen().read(position, target, offset, length);
         }
 

@@ -35,6 +35,7 @@ public final class SimulatedNetwork {
     private BiFunction<String, byte[], byte[]> interceptor = (_, frame) -> frame;
     private long frameCount;
     private long byteCount;
+    private long wanByteCount;
     private long connectCount;
     private long traceHash;
 
@@ -126,6 +127,11 @@ public final class SimulatedNetwork {
         return frameCount;
     }
 
+    /** Returns the bytes of the frames that were sent from one region to another. */
+    public long getWanByteCount() {
+        return wanByteCount;
+    }
+
     public long getByteCount() {
         return byteCount;
     }
@@ -161,7 +167,8 @@ public final class SimulatedNetwork {
     }
 
     /** Counts a frame and returns its transmission time. */
-    long recordFrame(byte[] frame) {
+    long recordFrame(SimulatedProcess sender, SimulatedProcess receiver, byte[] frame) {
+        wanByteCount += sender.getRegion().equals(receiver.getRegion()) ? 0 : frame.length;
         frameCount++;
         byteCount += frame.length;
         traceHash = (traceHash * 31 + events.getTime()) * 31 + Arrays.hashCode(frame);

@@ -3,6 +3,7 @@ package org.australis.testkit;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
@@ -21,6 +22,7 @@ public final class SimulatedProcess {
     private SimulatedDisk disk;
     private Consumer<Environment> main = environment -> {};
     private @Nullable Run run;
+    private @Nullable Supplier<MeteredLoop> loopFactory;
     private boolean poweredOn = true;
     private int workerSlowdown = 1;
     private long wallClockOffset;
@@ -55,6 +57,21 @@ public final class SimulatedProcess {
     /** Takes effect at the next start. */
     public void setCapacities(Capacities capacities) {
         this.capacities = capacities;
+    }
+
+    /**
+     * Makes the work of this process take virtual time on the cores of {@code host}, from now on and after each restart.
+     *
+     * @param stepCounter is read after every task, and must count a step before the scheduler is asked where to run it
+     */
+    public void assignHost(SimulatedHost host, Supplier<StepCounts> stepCounter) {
+        if (loopFactory != null) {
+            throw new IllegalStateException("process '" + name + "' already has a host");
+        }
+        loopFactory = () -> new MeteredLoop(events, host, stepCounter);
+        if (run != null) {
+            run.scheduler().setMeteredLoop(loopFactory.get());
+        }
     }
 
     public SimulatedDisk getDisk() {
@@ -92,6 +109,9 @@ public final class SimulatedProcess {
         poweredOn = true;
         SimulatedScheduler scheduler = new SimulatedScheduler(name, events, random.split());
         scheduler.setWorkerSlowdown(workerSlowdown);
+        if (loopFactory != null) {
+            scheduler.setMeteredLoop(loopFactory.get());
+        }
         SimulatedTransport transport = new SimulatedTransport(this, scheduler, network, events);
         Clock clock = new ProcessClock(random.nextLong(1_000_000 * Timestamps.SECOND));
         Environment environment = new Environment(

@@ -5,12 +5,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
-/** The event loop of one run of a process. Foreground tasks take no virtual time. */
+/** The event loop of one run of a process. Foreground tasks take no virtual time, unless it has a {@link MeteredLoop}. */
 final class SimulatedScheduler implements Scheduler {
     private static final long MAX_BACKGROUND_TASK_NANOS = 200 * Timestamps.MICROSECOND;
     private static final long MAX_OFFLOAD_NANOS = 20 * Timestamps.MILLISECOND;
@@ -31,6 +33,7 @@ final class SimulatedScheduler implements Scheduler {
     private int workerSlowdown = 1;
     private boolean paused;
     private boolean stopped;
+    private @Nullable MeteredLoop meteredLoop;
 
     SimulatedScheduler(String processName, EventQueue events, RandomGenerator random) {
         this.processName = processName;
@@ -40,11 +43,28 @@ final class SimulatedScheduler implements Scheduler {
 
     @Override
     public void execute(Runnable task) {
-        events.add(0, this, false, task);
+        if (meteredLoop != null) {
+            meteredLoop.addTask(task);
+        } else {
+            events.add(0, this, false, task);
+        }
+    }
+
+    @Override
+    public void executeComputation(long timeoutNanos, Runnable task) {
+        if (meteredLoop != null) {
+            meteredLoop.addComputation(timeoutNanos, task);
+        } else {
+            execute(task);
+        }
     }
 
     @Override
     public void executeInBackground(long order, Runnable task) {
+        if (meteredLoop != null) {
+            meteredLoop.addBackgroundTask(order, task);
+            return;
+        }
         if (backgroundTasks.isEmpty()) {
             scheduleBackgroundTask();
         }
@@ -63,23 +83,32 @@ final class SimulatedScheduler implements Scheduler {
 
     @Override
     public <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
-        return offload(work, MAX_OFFLOAD_NANOS * workerSlowdown);
+        return meteredLoop != null
+                ? offload(work, meteredLoop::runNewSteps)
+                : offload(work, MAX_OFFLOAD_NANOS * workerSlowdown);
     }
 
-    /** Steps take no virtual time, so the estimate means little, and a random share of them goes to a worker. */
+    /** The clock stands still in a step, so the estimate means little. Without costs, a random share goes to a worker. */
     @Override
     public boolean canRunOnLoop(long estimatedNanos) {
-        return random.nextInt(WORKER_STEP_PERIOD) != 0;
+        return meteredLoop != null ? meteredLoop.canRunStep() : random.nextInt(WORKER_STEP_PERIOD) != 0;
     }
 
     @Override
     public <T> CompletableFuture<T> runOnWorker(boolean isBackground, Supplier<T> work) {
-        return offload(work, MAX_WORKER_NANOS);
+        MeteredLoop loop = meteredLoop;
+        return loop != null
+                ? offload(work, completion -> loop.runWaitingStep(isBackground, completion))
+                : offload(work, MAX_WORKER_NANOS);
     }
 
     private <T> CompletableFuture<T> offload(Supplier<T> work, long maxNanos) {
+        return offload(work, completion -> schedule(random.nextLong(maxNanos), completion));
+    }
+
+    private static <T> CompletableFuture<T> offload(Supplier<T> work, Executor executor) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        schedule(random.nextLong(maxNanos), () -> {
+        executor.execute(() -> {
             try {
                 result.complete(work.get());
             } catch (RuntimeException exception) {
@@ -91,6 +120,32 @@ final class SimulatedScheduler implements Scheduler {
 
     void executeNetworkEvent(Runnable task) {
         events.add(0, this, true, task);
+    }
+
+    void setMeteredLoop(MeteredLoop loop) {
+        meteredLoop = loop;
+        if (paused) {
+            loop.pause();
+        }
+    }
+
+    boolean isMetered() {
+        return meteredLoop != null;
+    }
+
+    void chargeWork(WorkKind kind, long unitCount) {
+        if (meteredLoop != null) {
+            meteredLoop.chargeWork(kind, unitCount);
+        }
+    }
+
+    /** Runs {@code transmission} when the loop next writes to its sockets, which is at once if tasks take no time. */
+    void executeFlush(Runnable transmission) {
+        if (meteredLoop != null && !stopped) {
+            meteredLoop.addFlush(transmission);
+        } else {
+            transmission.run();
+        }
     }
 
     String getProcessName() {
@@ -109,7 +164,9 @@ final class SimulatedScheduler implements Scheduler {
         if (stopped) {
             return;
         }
-        if (paused) {
+        if (meteredLoop != null) {
+            meteredLoop.addEvent(event);
+        } else if (paused) {
             deferredEvents.add(event);
         } else {
             event.run();
@@ -130,6 +187,9 @@ final class SimulatedScheduler implements Scheduler {
 
     void pause() {
         paused = true;
+        if (meteredLoop != null) {
+            meteredLoop.pause();
+        }
     }
 
     /** Runs the overdue timers before the network events, which is the worse order for a failure detector. */
@@ -141,6 +201,9 @@ final class SimulatedScheduler implements Scheduler {
         stopped = true;
         deferredEvents.clear();
         backgroundTasks.clear();
+        if (meteredLoop != null) {
+            meteredLoop.stop();
+        }
     }
 
     private void runDeferredEvents() {
@@ -149,6 +212,9 @@ final class SimulatedScheduler implements Scheduler {
         deferredEvents.clear();
         overdueEvents.sort(Comparator.comparing(EventQueue.Event::isNetworkEvent));
         overdueEvents.forEach(this::dispatch);
+        if (meteredLoop != null && !stopped) {
+            meteredLoop.resume();
+        }
     }
 
     private void scheduleBackgroundTask() {

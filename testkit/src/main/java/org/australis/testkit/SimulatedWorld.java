@@ -93,6 +93,11 @@ public final class SimulatedWorld {
         return process;
     }
 
+    /** Creates cores for {@link SimulatedProcess#assignHost}. */
+    public SimulatedHost createHost(int coreCount) {
+        return new SimulatedHost(events, coreCount);
+    }
+
     public SimulatedProcess getProcess(String name) {
         return Objects.requireNonNull(processes.get(name), () -> "no process '" + name + "'");
     }

@@ -23,7 +23,7 @@ import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedWorld;
 
 /** A simulation whose topology, network, queries and faults are all drawn from one seed. */
-public final class RandomSimulation {
+public final class RandomSimulation implements SeededSimulation {
     private static final long MILLISECOND = Timestamps.MILLISECOND;
     private static final long SHORT_RETENTION_NANOS = 5 * Timestamps.SECOND;
     private static final long SLOW_FAULT_NANOS = Correction.BOUND_NANOS + 5 * Timestamps.SECOND;
@@ -49,11 +49,13 @@ public final class RandomSimulation {
         this.drawsCapacities = drawsCapacities;
     }
 
+    @Override
     public SimulatedWorld getWorld() {
         return world;
     }
 
     /** Runs and verifies the simulation. A failure names the seed and lists the set-up and the faults. */
+    @Override
     public History run() {
         try {
             Topology topology = new Topology(random.nextInt(2, 6), random.nextInt(2, 4), random.nextInt(1, 3));

@@ -33,7 +33,7 @@ public final class Soak {
     public static Result runSeeds(
             long firstSeed,
             long seedCount,
-            LongFunction<RandomSimulation> simulationFactory,
+            LongFunction<? extends SeededSimulation> simulationFactory,
             int threadCount,
             Duration timeLimit,
             Consumer<AssertionError> failureListener) {
@@ -48,7 +48,7 @@ public final class Soak {
                 if (offset >= seedCount) {
                     return;
                 }
-                RandomSimulation simulation = simulationFactory.apply(firstSeed + offset);
+                SeededSimulation simulation = simulationFactory.apply(firstSeed + offset);
                 try {
                     simulation.run();
                 } catch (AssertionError failure) {

@@ -1,0 +1,2 @@
+/** Simulations in which work takes time, under a temporary overload. */
+package org.australis.simulation.overload;
