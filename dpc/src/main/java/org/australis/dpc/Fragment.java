@@ -128,15 +128,18 @@ public final class Fragment {
         return runner.isBusy();
     }
 
-    /** Looks for work after a change that the union does not report, such as that of the input's quota. */
+    /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
     public void poll() {
         if (stableLane.getCursor() < union.getStableFrontier()) {
             scheduleWork();
         }
     }
 
-    /** Returns whether the output is late, and cannot be tentative because input that made a lane fail still affects it. */
-    public boolean isTentativeOutputSuspended() {
+    /** Returns whether no output is produced although input arrives: a step outlasts the deadline, or the tentative lane has failed. */
+    public boolean isOutputSuspended() {
+        if (runner.getBusyNanos() > timeline.getDeadlineNanos()) {
+            return true;
+        }
         return tentativeLane == null
                 && liveInput.findMinTentativeStart(stableLane.getOutputFrontier()) > stableLane.getOutputFrontier()
                 && timeline.getOverdueFrontier() > stableLane.getOutputFrontier();
@@ -227,11 +230,11 @@ public final class Fragment {
             long stableFrontier = stableLane.getOutputFrontier();
             boolean isLate = lateness.isLate(stableFrontier, tentativeLane != null);
             if (tentativeLane != null) {
-                if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
-                    return Work.TENTATIVE;
-                }
                 if (canConfirm()) {
                     return Work.CONFIRM;
+                }
+                if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
+                    return Work.TENTATIVE;
                 }
                 if (backlog == Backlog.SKIP && !isSkipping && canStepStableLane()) {
                     return Work.STABLE;
@@ -389,15 +392,16 @@ public final class Fragment {
         };
     }
 
-    /** The stable lane stops where output can be confirmed, unless the input cannot become stable up to its end without that lane. */
+    /** The stable lane stops where output can be confirmed, unless the input is not about to become stable up to its end. */
     private long findStableStepLimit() {
         UnconfirmedOutput.Entry next = unconfirmed.findFirstFrom(stableLane.getOutputFrontier());
-        return next == null
-                        || next.to() > union.getInput().getStableLimit()
-                        || (next.to() > union.getStableFrontier()
-                                && union.getInput().isWaitingForReader())
-                ? union.getStableFrontier()
-                : Math.min(union.getStableFrontier(), next.from());
+        boolean isConfirmable = next != null
+                && (next.to() <= union.getStableFrontier()
+                        || (union.getStableAgeNanos() <= BLOCKED_NANOS
+                                && !union.getInput().isWaitingForReader()));
+        return next != null && isConfirmable
+                ? Math.min(union.getStableFrontier(), next.from())
+                : union.getStableFrontier();
     }
 
     private boolean canStepStableLane() {

@@ -121,6 +121,11 @@ public final class SUnion {
                                 channel.getStableFrontier() > exactStableFrontier || channel.isReceivingBacklog());
     }
 
+    /** Returns for how long the stable frontier has stood still. */
+    long getStableAgeNanos() {
+        return environment.clock().monotonicNanos() - lastAdvanceNanos;
+    }
+
     TurnQueue getTurns() {
         return turns;
     }

@@ -49,6 +49,7 @@ final class StepRunner {
     private final CostEstimator liveCost = new CostEstimator();
     private final CostEstimator backgroundCost = new CostEstimator();
     private @Nullable CompletableFuture<Result> workerResult;
+    private long busyStartNanos;
     private boolean isBusy;
     private boolean isCancelled;
 
@@ -64,6 +65,11 @@ final class StepRunner {
         return isBusy;
     }
 
+    /** Returns for how long {@link #isBusy} has held, or 0. */
+    long getBusyNanos() {
+        return isBusy ? environment.clock().monotonicNanos() - busyStartNanos : 0;
+    }
+
     /**
      * Runs a step.
      *
@@ -77,6 +83,7 @@ final class StepRunner {
             return;
         }
         isBusy = true;
+        busyStartNanos = environment.clock().monotonicNanos();
         if (backgroundSlot != null) {
             startWorker(step, cost, backgroundSlot, listener);
         } else {

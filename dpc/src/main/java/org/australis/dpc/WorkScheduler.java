@@ -9,6 +9,9 @@ final class WorkScheduler {
     private static final long FOREGROUND_SLICE_NANOS = 3 * Timestamps.MILLISECOND;
     private static final int MAX_FOREGROUND_STEP_COUNT = 16;
 
+    /** A fragment whose live steps keep a worker busy has no idle moment, so its background work gets a step after this many. */
+    private static final int MAX_CONSECUTIVE_WORKER_STEP_COUNT = 4;
+
     /** What a fragment can do next. */
     enum Work {
         STABLE,
@@ -45,6 +48,7 @@ final class WorkScheduler {
     private final Source source;
     private boolean foregroundScheduled;
     private boolean backgroundScheduled;
+    private int consecutiveWorkerStepCount;
     private long busyNanos;
 
     WorkScheduler(Environment environment, WorkerSlots backgroundSlots, SUnion union, Source source) {
@@ -85,9 +89,17 @@ final class WorkScheduler {
     /** Runs several small steps, so that a lane catches up even if its turn comes less often than its boundaries. */
     private void runForegroundTurn() {
         long startNanos = environment.clock().monotonicNanos();
-        Work work = source.findForegroundWork();
+        Work work =
+                consecutiveWorkerStepCount >= MAX_CONSECUTIVE_WORKER_STEP_COUNT ? source.findBackgroundWork() : null;
+        if (work == null) {
+            work = source.findForegroundWork();
+        } else {
+            consecutiveWorkerStepCount = -1;
+        }
         for (int count = 0; work != null && count < MAX_FOREGROUND_STEP_COUNT; count++) {
-            source.runWork(work, null);
+            consecutiveWorkerStepCount = source.runWork(work, null)
+                    ? Math.min(consecutiveWorkerStepCount + 1, MAX_CONSECUTIVE_WORKER_STEP_COUNT)
+                    : 0;
             work = environment.clock().monotonicNanos() - startNanos < FOREGROUND_SLICE_NANOS
                     ? source.findForegroundWork()
                     : null;

@@ -28,6 +28,8 @@ import org.australis.protocol.feed.Segment;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Counts rows per second over channels that each send one row per 100 ms tick. */
 class FragmentTest {
@@ -38,7 +40,9 @@ class FragmentTest {
     private record Emission(Bucket bucket, long timeNanos, boolean isRevision) {}
 
     private final SimulatedWorld world = new SimulatedWorld(1);
-    private final Environment environment = world.addProcess("node", "r01").start();
+    private final Environment process = world.addProcess("node", "r01").start();
+    private final SlowWorkerScheduler scheduler = new SlowWorkerScheduler(process.scheduler());
+    private final Environment environment = scheduler.replaceSchedulerOf(process);
     private final List<TestChannel> channels =
             List.of(new TestChannel("a"), new TestChannel("b"), new TestChannel("c"));
     private final SUnion union = new SUnion(environment, new TestInput(), 2 * SECOND, TimeGrid.FINEST);
@@ -46,6 +50,7 @@ class FragmentTest {
     private final Feed feed = new Feed(environment.storage(), "output", 0, environment.capacities());
     private Fragment fragment;
     private long now;
+    private boolean refusesConfirmations;
 
     private final class TestChannel implements FragmentInput.Channel {
         final String name;
@@ -140,6 +145,9 @@ class FragmentTest {
 
                     @Override
                     public boolean confirm(Span span, long[] digests) {
+                        if (refusesConfirmations) {
+                            return false;
+                        }
                         assertThat(feed.confirm(span, digests[0])).isTrue();
                         Batch rows = Batch.concatenate(feed.read(span.from(), span.to()).stream()
                                 .map(Segment::decodeRows)
@@ -211,6 +219,23 @@ class FragmentTest {
         sendUntil(25, 0, 1, 2);
         assertThat(fragment.getState()).isEqualTo(FeedState.STABLE);
         for (int second = 1; second < 25; second++) {
+            assertThat(findEmissions(second).getLast().bucket().missing()).isEmpty();
+            assertThat(getCount(findEmissions(second).getLast(), second)).isEqualTo(30);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void correctsWhileLiveStepsKeepAWorkerBusy(boolean isRefused) {
+        refusesConfirmations = isRefused;
+        sendUntil(2, 0, 1, 2);
+        scheduler.setStepNanos(TICK * 11 / 10);
+        sendUntil(10, 0, 1);
+        sendUntil(15, 0, 1, 2);
+        channels.get(2).receive(2 * SECOND, 10 * SECOND, false);
+        sendUntil(40, 0, 1, 2);
+        // Without confirmations, a fifth of the steps must recompute all output, so only the absent span is certain.
+        for (int second = 1; second < (isRefused ? 12 : 35); second++) {
             assertThat(findEmissions(second).getLast().bucket().missing()).isEmpty();
             assertThat(getCount(findEmissions(second).getLast(), second)).isEqualTo(30);
         }

@@ -117,8 +117,9 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         broadcasters.forEach(broadcaster -> broadcaster.setStalledOn(cause));
     }
 
-    /** Publishes the stall if a silence has begun or ended. */
-    void pollSilence() {
+    /** Polls the fragment, and publishes the stall if a silence has begun or ended. */
+    void poll() {
+        fragment.poll();
         if (isSilent() != wasSilent) {
             publishStall();
         }

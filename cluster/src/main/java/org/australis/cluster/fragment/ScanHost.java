@@ -103,7 +103,7 @@ final class ScanHost {
             }
             hasStallChanged |= !input.getStalledOn().equals(previousStall);
         }
-        scans.values().forEach(RunningScan::pollSilence);
+        scans.values().forEach(RunningScan::poll);
         // A full pass over hundreds of scans is too slow for every poll.
         if (!hasStallChanged && now < nextSweepNanos) {
             return;

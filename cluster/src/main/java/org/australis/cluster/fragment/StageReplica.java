@@ -134,7 +134,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (fragment != null
                 && fragment.isStepRunning()
                 && Objects.requireNonNull(inputs).isOutdated()) {
-            fragment.runWithStableState(this::applyCatalog);
+            runWithStableState(this::applyCatalog);
         } else if (inputs == null || inputs.isOutdated()) {
             closeInputs();
             StageInputs newInputs = new StageInputs(endpoint, query, id, idleLane.getCursor(), this::onFailure);
@@ -153,7 +153,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (currentInputs != null) {
             currentInputs.poll();
             setStalledOn(
-                    fragment != null && fragment.isTentativeOutputSuspended()
+                    fragment != null && fragment.isOutputSuspended()
                             ? describeOwnAbsence()
                             : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
             checkUpstreams(currentInputs);
@@ -374,10 +374,17 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** {@code task} must check {@link #isStateUsable}. */
     private void runWithStableState(Runnable task) {
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (UncheckedIOException | AustralisException exception) {
+                onFailure(exception);
+            }
+        };
         if (fragment == null) {
-            task.run();
+            guardedTask.run();
         } else {
-            fragment.runWithStableState(task);
+            fragment.runWithStableState(guardedTask);
         }
     }
 
@@ -509,14 +516,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             retainedFrom.add(
                     Math.max(feed.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
         }
-        try {
-            Futures.addCallbacks(
-                    store.save(Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom)),
-                    _ -> onCheckpointSaved(cursor),
-                    this::onFailure);
-        } catch (UncheckedIOException exception) {
-            onFailure(exception);
-        }
+        Futures.addCallbacks(
+                store.save(Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom)),
+                _ -> onCheckpointSaved(cursor),
+                this::onFailure);
     }
 
     private void onCheckpointSaved(long cursor) {

@@ -22,6 +22,19 @@ class LanePromotionTest {
         promoteLaneAt(240);
         commitBacklog(235, 240, 1);
         assertStableCount(240, 100);
+        // Neither a warm-up nor a second computation has read a row again.
+        assertThat(scan.countProcessedRows()).isLessThanOrEqualTo(320);
+    }
+
+    @Test
+    void commitThatStopsInsideMergedStepsMakesItsPrefixStable() {
+        commitLive(0, 20);
+        offerLive(20, 300);
+        commitBacklog(20, 110, 1);
+        for (int tick = 0; tick < 15; tick++) {
+            scan.runTick();
+        }
+        assertThat(scan.pollStableFrontier()).isEqualTo(110 * TICK);
     }
 
     @Test

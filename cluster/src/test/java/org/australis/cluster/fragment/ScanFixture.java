@@ -33,6 +33,7 @@ import org.australis.dpc.FragmentOutput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
 import org.australis.dpc.StepResources;
+import org.australis.dpc.WorkMeter;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
@@ -62,6 +63,7 @@ final class ScanFixture implements FragmentOutput {
             environment, "copy", new TableDefinition("events", SCHEMA, false, 0, -1, -1, Map.of()), 64 << 10);
     private final List<Bucket> buckets = new ArrayList<>();
     private final List<Bucket> newestOutput = new ArrayList<>();
+    private final StepResources resources = new StepResources(environment.scheduler());
     private final long lookback;
     private boolean hasConfirmed;
     private ScanInput input;
@@ -108,6 +110,18 @@ final class ScanFixture implements FragmentOutput {
         return hasConfirmed
                 && buckets.stream()
                         .anyMatch(bucket -> bucket.to() > input.getUnion().getStableFrontier());
+    }
+
+    /** Polls the fragment, and returns the end of its stable output. */
+    long pollStableFrontier() {
+        fragment.poll();
+        return fragment.getStableLane().getOutputFrontier();
+    }
+
+    long countProcessedRows() {
+        return resources.meter().listTotals().stream()
+                .mapToLong(WorkMeter.Total::rowCount)
+                .sum();
     }
 
     /** Returns every stable or every tentative count that was emitted for a pane. */
@@ -161,7 +175,7 @@ final class ScanFixture implements FragmentOutput {
                 1);
         fragment = new Fragment(
                 environment,
-                new StepResources(environment.scheduler()),
+                resources,
                 program,
                 input.getUnion(),
                 Lane.createEmpty(program, 0),

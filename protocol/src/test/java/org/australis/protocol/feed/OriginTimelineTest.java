@@ -26,6 +26,15 @@ class OriginTimelineTest {
     }
 
     @Test
+    void olderInputFormsLongerSpans() {
+        for (int tenth = 0; tenth < 20; tenth++) {
+            timeline.record(tenth, tenth + 1, tenth * SECOND / 10);
+        }
+        assertThat(timeline.findSpanEnd(0, SECOND / 10)).isEqualTo(2);
+        assertThat(timeline.findSpanEnd(0, 2 * SECOND)).isEqualTo(6);
+    }
+
+    @Test
     void backlogAndClosingSpansStartNoDeadline() {
         timeline.record(0, 10, OriginTimeline.NO_ORIGIN);
         timeline.record(10, Timestamps.END, SECOND);

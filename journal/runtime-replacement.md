@@ -1,0 +1,69 @@
+# Replacing the runtime in steps
+
+The rule is that being late creates no work. This entry is the design of the whole runtime, and says which parts exist. Everything
+marked *planned* is on paper only.
+
+## Why in steps
+
+The first plan was a new module beside the old one, switched on at once. Reading the simulation's invariants changed that. `Freshness`
+counts a site as reachable if *any* replica of each stage reaches it, so a replica must get input through a relay within the bound, also under a
+bound of 1 s. The old feeds do that with standing relayed subscriptions. A new dataflow cannot pass until the transport can, and
+nothing would have been measured meanwhile. So each step replaces one layer, keeps every invariant, and is measured by itself.
+
+| Step | State | Replaces |
+|---|---|---|
+| 1. Complete output is [confirmed](confirmation.md), not recomputed | built | Lane promotion, the second computation after a late commit |
+| 2. Expensive steps run on [workers](worker-steps.md) | built | Unbounded operator work on the loop |
+| 3. Commits precede query work | built | Replication of backlog in background tasks |
+| 4. One failure detector per peer, and standing relays below the streams | planned | Relayed routes, bridges, hedges, the mode for tight bounds |
+| 5. Followers, and scans as ordinary fragments with a log | planned | Scans on demand, `Backlog.SKIP`, the consumer's spool quota |
+| 6. Groups: one stream between two nodes | planned | One feed, receiver and poll per query, region and chain |
+| 7. One revision rule, and incomparable versions at the subscriber | planned | `Reviser`, its pacer and snapshots, weights and ties |
+| 8. Replay in slices; membership in the stream | planned | The redo election, restarts of inputs, the pause filler |
+
+Step 4 must precede 6, and 5 must precede 8. The modules are divided when their content is final: `transport` in step 4, `log` and `ingest`
+in 5, `dataflow` in 6.
+
+## Interfaces
+
+| Interface | Operations | Contract |
+|---|---|---|
+| `PeerMonitor` (planned) | `getState(peer)`, a listener | The only source of "unreachable". A peer is `DIRECT`, `RELAYED` or `UNREACHABLE`, by the send time of its newest heartbeat. Late data changes nothing. |
+| `OutputLog` (planned) | `append(segment)`, `confirm(span, digest)`, `read(span, priority)`, `trim(time)` | One per fragment. It is durable for a stage and a capped cache for a scan. A read below its start is answered by a replay job. |
+| `GroupStream` (planned) | The producer sends `Tick(to, sendTime, watermarks, absentSites, payloads)`. The consumer sends `Resume(cursor)` and credit. | Ticks are contiguous. A payload exists only for a query with rows. There is one watermark and one set of absent sites for each distinct set of input streams. |
+| `FragmentInput`, `FragmentOutput` | As built | A change of input is reported before the stable frontier passes it. |
+| `ReplayJob` (planned) | `compute(span)` | A pure function of stable input. It fails on incomplete input. |
+
+## States
+
+A consumer's stream from one producer (planned):
+
+| State | Event | Next | Action |
+|---|---|---|---|
+| `FOLLOWING(replica)` | The monitor reports the replica unreachable | `FOLLOWING(other)`, or `ABSENT` if there is none | `Resume` at the cursor. Nothing is started. |
+| `FOLLOWING` | The other replica's absent sites are a proper subset | `FOLLOWING(other)` | The same |
+| `FOLLOWING` | A tick leaves a gap | `FOLLOWING` | Read the gap from the producer's log, at live priority if it is still due |
+| `ABSENT` | The monitor reports a replica reachable | `FOLLOWING` | `Resume` at the live edge. The gap is replay. |
+
+A fragment's table is in the class comment of `Fragment`. Steps 5 and 8 remove its row for `SKIP`, and turn `STABLE` work on old spans into replay jobs.
+
+## Invariants
+
+1. Stable output depends only on complete, committed input. It is computed from that input, or confirmed by a digest of output that was.
+2. A checkpoint is the state at a stable frontier.
+3. Input is trimmed only below every running stage replica's checkpoint minus its lookback. Scans and followers hold none.
+4. One replica computes a span at most early, at its deadline and finally, plus once for each input that returns while another is absent.
+5. No copy of a fragment starts because another is late.
+6. A subscriber undoes a tentative version only for one with a superset of its input.
+
+1 to 3 hold today, and 4 holds while input is complete. 5 and 6 do not.
+
+## What the planned steps must solve
+
+- **Incomparable versions.** Refusing a version that lacks delivered input fixes a moving split, but then rows that only that version has are
+  late. Both must be delivered. Today's events cannot say that: tentative spans may not overlap, and one event may not have two rows of one
+  group. So step 7 changes the event protocol and the alert lifecycle, not only a tie rule.
+- **A fork and rejoin** reads one table through two scans, which can lack different spans. Labels per span and site are too coarse to detect
+  that at the join. Both branches must read one stream, which a group gives.
+- **A watermark on every tick** would double today's messages, since a feed has no message to carry it until its next segment. That is why
+  step 1 runs ahead of the commit only after a missed deadline. With one stream per group the watermark is a field.
