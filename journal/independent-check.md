@@ -214,3 +214,4 @@ The machine was saturated, with a load average of 30 to 120 on 32 cores, so no l
      the beginning ended with the old error, and never reached the new version.
    - After a `RESUME` that failed at 18.142 s, the replacement began there, and so covered 61 rows that had been delivered as stable.
    - In simulation, a replacement after the input was trimmed left 11 of the 12 rows before the failure.
+   Now a resume keeps the logs and restores only the state, a stop syncs the logs, and an old version ends once its *log* reaches the boundary.

@@ -22,9 +22,9 @@ import org.australis.cluster.placement.ReplicaReplacer;
 import org.australis.cluster.security.TokenService;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.storage.FileFormats;
-import org.australis.dpc.WorkMeter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.WorkMeter;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the services of one node on its endpoint. Use it on the event loop. */

@@ -7,6 +7,7 @@ import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.WorkScheduler.Work;
+import org.australis.protocol.admin.WorkMeter;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.OriginTimeline;
@@ -88,7 +89,7 @@ public final class Fragment {
         meter = resources.meter();
         liveInput = new LiveInput(environment.clock(), program, union);
         turns = new WorkScheduler(environment, resources.backgroundSlots(), union, new WorkSource());
-        runner = new StepRunner(environment, resources.liveSlots(), this::startDueRevision);
+        runner = new StepRunner(environment, resources, this::startDueRevision);
         timeline = union.getTimeline();
         lateness = new LatenessDetector(environment.clock(), timeline);
         reviser = new Reviser(program);
@@ -335,7 +336,7 @@ public final class Fragment {
                 case TENTATIVE -> WorkMeter.Purpose.TENTATIVE;
                 default -> WorkMeter.Purpose.REVISION;
             };
-            meter.recordStep(backlog == Backlog.SKIP, purpose, step);
+            meter.recordStep(backlog == Backlog.SKIP, purpose, step.getRowCount());
             runner.runStep(step, backgroundSlot, turns.findTimeoutNanos(work), this);
         }
 

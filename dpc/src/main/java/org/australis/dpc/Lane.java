@@ -155,6 +155,7 @@ public final class Lane {
         private final Pipeline operators;
         private final long previousErrorCount;
         private long boundary;
+        private boolean needsLargeOutput;
 
         private Step(FragmentInput input, long to, boolean isCommitted) {
             this.input = input;
@@ -167,7 +168,7 @@ public final class Lane {
             previousErrorCount = operators.getErrorCount();
         }
 
-        int getRowCount() {
+        public int getRowCount() {
             int rowCount = 0;
             for (PortBatch batch : batches) {
                 rowCount += batch.rows().rowCount();
@@ -175,15 +176,29 @@ public final class Lane {
             return rowCount;
         }
 
+        /** Any thread may call it. */
+        void cancel() {
+            operators.cancel();
+        }
+
+        /** Returns whether {@link #computeOutput} has done nothing, and must be called again with {@code allowsLargeOutput}. */
+        boolean needsLargeOutput() {
+            return needsLargeOutput;
+        }
+
         /** Runs the operators, and returns their output, or null during the warm-up. */
-        public @Nullable EncodedBucket computeOutput() {
+        public @Nullable EncodedBucket computeOutput(boolean allowsLargeOutput) {
             batches.replaceAll(batch -> new PortBatch(batch.port(), input.selectRows(batch.rows(), from, to)));
             Pipeline.Chunk chunk;
             try {
-                chunk = operators.runStep(batches, from, to);
+                chunk = operators.runStep(batches, from, to, allowsLargeOutput);
             } catch (StackOverflowError | LinkageError error) {
                 // These come from the query's expressions, and leave everything outside the pipeline intact.
                 throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
+            }
+            needsLargeOutput = chunk == null;
+            if (chunk == null) {
+                return null;
             }
             boundary = chunk.boundary();
             List<MissingInput> outputMissing = trackMissing(missing, from, boundary, isCommitted);

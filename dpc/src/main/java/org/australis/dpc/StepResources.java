@@ -1,10 +1,16 @@
 package org.australis.dpc;
 
 import org.australis.core.io.Scheduler;
+import org.australis.protocol.admin.WorkMeter;
 
 /** What the fragments of one node share to run their steps. */
-public record StepResources(WorkerSlots liveSlots, WorkerSlots backgroundSlots, WorkMeter meter) {
+public record StepResources(
+        WorkerSlots liveSlots, WorkerSlots backgroundSlots, WorkerSlots largeOutputSlots, WorkMeter meter) {
     public StepResources(Scheduler scheduler) {
-        this(new WorkerSlots(scheduler, false), new WorkerSlots(scheduler, true), new WorkMeter());
+        this(
+                new WorkerSlots(scheduler, WorkerSlots.Kind.LIVE),
+                new WorkerSlots(scheduler, WorkerSlots.Kind.BACKGROUND),
+                new WorkerSlots(scheduler, WorkerSlots.Kind.LARGE_OUTPUT),
+                new WorkMeter());
     }
 }

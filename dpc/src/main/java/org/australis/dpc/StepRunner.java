@@ -1,6 +1,5 @@
 package org.australis.dpc;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.io.Environment;
@@ -43,101 +42,107 @@ final class StepRunner {
 
     private record Result(@Nullable EncodedBucket output, long durationNanos) {}
 
+    private record Run(Lane.Step step, CostEstimator cost, Listener listener) {}
+
     private final Environment environment;
-    private final WorkerSlots liveSlots;
+    private final StepResources resources;
     private final Runnable idleListener;
     private final CostEstimator liveCost = new CostEstimator();
     private final CostEstimator backgroundCost = new CostEstimator();
-    private @Nullable CompletableFuture<Result> workerResult;
+    /** The step that waits for a worker or runs on one. */
+    private @Nullable Run workerRun;
+
     private long busyStartNanos;
-    private boolean isBusy;
     private boolean isCancelled;
 
     /** {@code idleListener} runs after each step that {@link #runStep} has left to a worker. */
-    StepRunner(Environment environment, WorkerSlots liveSlots, Runnable idleListener) {
+    StepRunner(Environment environment, StepResources resources, Runnable idleListener) {
         this.environment = environment;
-        this.liveSlots = liveSlots;
+        this.resources = resources;
         this.idleListener = idleListener;
     }
 
     /** Returns whether a step is waiting for a worker or running on one. No lane may be changed or forked meanwhile. */
     boolean isBusy() {
-        return isBusy;
+        return workerRun != null;
     }
 
     /** Returns for how long {@link #isBusy} has held, or 0. */
     long getBusyNanos() {
-        return isBusy ? environment.clock().monotonicNanos() - busyStartNanos : 0;
+        return isBusy() ? environment.clock().monotonicNanos() - busyStartNanos : 0;
     }
 
     /**
      * Runs a step.
      *
-     * @param backgroundSlot null for a live step. It is released only if the step runs on a worker.
+     * @param backgroundSlot null for a live step. It is released when the step leaves its thread.
      * @param timeoutNanos live steps get their workers in the order of their deadlines
      */
     void runStep(Lane.Step step, WorkerSlots.@Nullable Slot backgroundSlot, long timeoutNanos, Listener listener) {
-        CostEstimator cost = backgroundSlot == null ? liveCost : backgroundCost;
-        if (environment.scheduler().canRunOnLoop(cost.estimateNanos(step.getRowCount()))) {
-            finishStep(step, cost, () -> computeStep(step), listener);
+        Run run = new Run(step, backgroundSlot == null ? liveCost : backgroundCost, listener);
+        busyStartNanos = environment.clock().monotonicNanos();
+        if (environment.scheduler().canRunOnLoop(run.cost().estimateNanos(step.getRowCount()))) {
+            if (backgroundSlot != null) {
+                backgroundSlot.release();
+            }
+            finishStep(run, () -> computeStep(step, false));
             return;
         }
-        isBusy = true;
-        busyStartNanos = environment.clock().monotonicNanos();
+        workerRun = run;
         if (backgroundSlot != null) {
-            startWorker(step, cost, backgroundSlot, listener);
+            startWorker(run, backgroundSlot, false);
         } else {
-            liveSlots.acquire(
-                    environment.clock().monotonicNanos() + timeoutNanos,
-                    slot -> startWorker(step, cost, slot, listener));
+            resources.liveSlots().acquire(busyStartNanos + timeoutNanos, slot -> startWorker(run, slot, false));
         }
     }
 
     /** Abandons the running step, whose lane stays interrupted. No listener is called afterwards. */
     void cancel() {
         isCancelled = true;
-        if (workerResult != null) {
-            workerResult.cancel(true);
+        if (workerRun != null) {
+            workerRun.step().cancel();
         }
     }
 
-    private void startWorker(Lane.Step step, CostEstimator cost, WorkerSlots.Slot slot, Listener listener) {
+    private void startWorker(Run run, WorkerSlots.Slot slot, boolean allowsLargeOutput) {
         if (isCancelled) {
             slot.release();
             return;
         }
-        CompletableFuture<Result> result = slot.runOnWorker(() -> computeStep(step));
-        workerResult = result;
         Consumer<Supplier<Result>> finisher = outcome -> {
             if (!isCancelled) {
-                isBusy = false;
-                workerResult = null;
-                finishStep(step, cost, outcome, listener);
+                workerRun = null;
+                finishStep(run, outcome);
                 idleListener.run();
             }
         };
         Futures.addCallbacks(
-                result,
+                slot.runOnWorker(() -> computeStep(run.step(), allowsLargeOutput)),
                 value -> finisher.accept(() -> value),
                 error -> finisher.accept(() -> {
                     throw error;
                 }));
     }
 
-    private Result computeStep(Lane.Step step) {
+    private Result computeStep(Lane.Step step, boolean allowsLargeOutput) {
         long startNanos = environment.clock().monotonicNanos();
-        EncodedBucket output = step.computeOutput();
+        EncodedBucket output = step.computeOutput(allowsLargeOutput);
         return new Result(output, environment.clock().monotonicNanos() - startNanos);
     }
 
-    private static void finishStep(Lane.Step step, CostEstimator cost, Supplier<Result> outcome, Listener listener) {
+    private void finishStep(Run run, Supplier<Result> outcome) {
         try {
             Result result = outcome.get();
-            cost.recordStep(step.getRowCount(), result.durationNanos());
-            step.advanceLane();
-            listener.onOutput(result.output());
+            if (run.step().needsLargeOutput()) {
+                workerRun = run;
+                resources.largeOutputSlots().acquire(busyStartNanos, slot -> startWorker(run, slot, true));
+                return;
+            }
+            run.cost().recordStep(run.step().getRowCount(), result.durationNanos());
+            run.step().advanceLane();
+            run.listener().onOutput(result.output());
         } catch (RuntimeException exception) {
-            listener.onFailure(exception);
+            run.listener().onFailure(exception);
         }
     }
 }

@@ -10,25 +10,37 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
 
 /**
- * Limits how many steps of one priority a node runs on worker threads. A step that runs for longer than the time slice
+ * Limits how many steps of one kind a node runs on worker threads. A step that runs for longer than the time slice
  * gives up its slot and continues on its own thread, so an expensive query delays no other by more than that.
  */
 public final class WorkerSlots {
-    private static final int SLOT_COUNT = 2;
     private static final long LIVE_SLICE_NANOS = 50 * Timestamps.MILLISECOND;
 
-    /** Background threads get less CPU time, so their steps take longer without being more expensive. */
-    private static final int BACKGROUND_SLICE_FACTOR = 20;
+    /** Which steps use the slots. */
+    enum Kind {
+        LIVE(2, LIVE_SLICE_NANOS),
+        /** These threads get less CPU time, so their steps take longer without being more expensive. */
+        BACKGROUND(2, 20 * LIVE_SLICE_NANOS),
+        /** The output of such a step can fill a fragment's memory quota, so they never overlap. */
+        LARGE_OUTPUT(1, Timestamps.END);
+
+        private final int slotCount;
+        private final long sliceNanos;
+
+        Kind(int slotCount, long sliceNanos) {
+            this.slotCount = slotCount;
+            this.sliceNanos = sliceNanos;
+        }
+    }
 
     /** The right to run one step. */
     final class Slot {
         private boolean isReleased;
 
-        /** Runs {@code work} on a worker, and releases the slot. Cancelling the result interrupts the worker. */
+        /** Runs {@code work} on a worker, and releases the slot.  */
         <T> CompletableFuture<T> runOnWorker(Supplier<T> work) {
-            Scheduler.Timer timer =
-                    scheduler.schedule(LIVE_SLICE_NANOS * (isBackground ? BACKGROUND_SLICE_FACTOR : 1), this::release);
-            CompletableFuture<T> result = scheduler.runOnWorker(isBackground, work);
+            Scheduler.Timer timer = scheduler.schedule(kind.sliceNanos, this::release);
+            CompletableFuture<T> result = scheduler.runOnWorker(kind == Kind.BACKGROUND, work);
             Runnable endListener = () -> {
                 timer.cancel();
                 release();
@@ -52,15 +64,16 @@ public final class WorkerSlots {
     private record Waiter(long order, long sequence, Consumer<Slot> user) {}
 
     private final Scheduler scheduler;
-    private final boolean isBackground;
+    private final Kind kind;
     private final PriorityQueue<Waiter> waiters =
             new PriorityQueue<>(Comparator.comparingLong(Waiter::order).thenComparingLong(Waiter::sequence));
-    private int freeCount = SLOT_COUNT;
+    private int freeCount;
     private long nextSequence;
 
-    WorkerSlots(Scheduler scheduler, boolean isBackground) {
+    WorkerSlots(Scheduler scheduler, Kind kind) {
         this.scheduler = scheduler;
-        this.isBackground = isBackground;
+        this.kind = kind;
+        freeCount = kind.slotCount;
     }
 
     /** Passes a slot to {@code user}, who must release it. Waiters are served in ascending {@code order}. */

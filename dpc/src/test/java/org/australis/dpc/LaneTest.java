@@ -71,7 +71,7 @@ class LaneTest {
 
     private Bucket runStep(FragmentInput input, long limit, long stableFrontier) {
         Lane.Step step = lane.prepareStep(input, limit, stableFrontier);
-        Bucket bucket = step.computeOutput().bucket();
+        Bucket bucket = step.computeOutput(true).bucket();
         step.advanceLane();
         return bucket;
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -12,6 +13,7 @@ import org.australis.core.wire.WireWriter;
 import org.australis.engine.operator.Operator;
 import org.australis.engine.operator.SelectionReader;
 import org.australis.engine.state.RowSelection;
+import org.jspecify.annotations.Nullable;
 
 /** Pushes batches through one instance of an {@link OperatorGraph}, and enforces its memory quota. */
 final class OperatorPipeline implements Pipeline {
@@ -34,14 +36,18 @@ final class OperatorPipeline implements Pipeline {
 
     private final OperatorGraph graph;
     private final long chunkBytes;
-    private Operator[] operators;
+
+    @SuppressWarnings("VolatileArrayField") // The array is replaced whole, and its elements never change.
+    private volatile Operator[] operators;
+
+    private volatile boolean isCancelled;
     private final List<Consumer<Batch>> outputs = new ArrayList<>();
     private final List<Batch> pendingOutput = new ArrayList<>();
     private long pendingOutputBytes;
     private long lastBoundary;
     private boolean hasAcceptedRows;
-    /** Whether the running step can be repeated with an earlier boundary. */
-    private boolean isStepDivisible;
+    /** Whether the running step can be abandoned and repeated. */
+    private boolean isStepRepeatable;
 
     OperatorPipeline(OperatorGraph graph, Operator[] operators, long lastBoundary) {
         this.graph = graph;
@@ -117,15 +123,16 @@ final class OperatorPipeline implements Pipeline {
 
     /** A step that can overflow runs beside a fork of the state, from which it is repeated with an earlier boundary. */
     @Override
-    public Chunk runStep(List<PortBatch> input, long from, long limit) {
+    public @Nullable Chunk runStep(List<PortBatch> input, long from, long limit, boolean allowsLargeOutput) {
         long inputBytes = 0;
         for (PortBatch batch : input) {
             inputBytes += batch.rows().estimateBytes();
         }
         boolean canOverflow = inputBytes > chunkBytes || Timestamps.add(from, graph.safeStepDuration()) < limit;
         for (long boundary = limit; ; ) {
-            isStepDivisible = canOverflow && boundary > from + 1;
-            Operator[] backup = isStepDivisible ? forkOperators() : operators;
+            boolean isSingleTimestamp = boundary <= from + 1;
+            isStepRepeatable = canOverflow && !(isSingleTimestamp && allowsLargeOutput);
+            Operator[] backup = isStepRepeatable ? forkOperators() : operators;
             try {
                 for (PortBatch batch : input) {
                     accept(
@@ -138,10 +145,22 @@ final class OperatorPipeline implements Pipeline {
                 operators = backup;
                 connectOperators();
                 discardPendingOutput();
+                if (isCancelled) {
+                    cancel();
+                }
+                if (isSingleTimestamp) {
+                    return null;
+                }
             } finally {
-                isStepDivisible = false;
+                isStepRepeatable = false;
             }
         }
+    }
+
+    @Override
+    public void cancel() {
+        isCancelled = true;
+        Stream.of(operators).forEach(Operator::cancel);
     }
 
     /** Returns the median result time of the pending output, or else of the input before {@code boundary}. */
@@ -186,7 +205,7 @@ final class OperatorPipeline implements Pipeline {
     private void checkMemoryQuota() {
         long stateBytes = estimateStateBytes();
         boolean exceedsQuota = stateBytes + pendingOutputBytes > graph.memoryQuotaBytes();
-        if (isStepDivisible && (exceedsQuota || pendingOutputBytes > chunkBytes)) {
+        if (isStepRepeatable && (exceedsQuota || pendingOutputBytes > chunkBytes)) {
             throw new StepOverflow();
         }
         if (exceedsQuota) {

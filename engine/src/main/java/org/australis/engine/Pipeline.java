@@ -3,6 +3,7 @@ package org.australis.engine;
 import java.util.List;
 import org.australis.core.batch.Batch;
 import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One instance of a fragment's operators: a deterministic state machine. The rows that it emits, as a multiset, depend
@@ -30,9 +31,15 @@ public interface Pipeline {
      *
      * @param input all rows with a result time in {@code [from, limit)}
      * @param from no input or output precedes it
+     * @param allowsLargeOutput whether the output of one timestamp may fill the memory quota
+     * @return null, with the state unchanged, if the step needs {@code allowsLargeOutput}
      * @throws org.australis.core.AustralisException as {@link #advance}. The output of one timestamp is never divided.
      */
-    Chunk runStep(List<PortBatch> input, long from, long limit);
+    @Nullable
+    Chunk runStep(List<PortBatch> input, long from, long limit, boolean allowsLargeOutput);
+
+    /** Makes a running step throw soon, if it could take very long. Any thread may call it. The pipeline is then unusable. */
+    void cancel();
 
     /** Returns an independent copy. Call it only between {@link #advance} and the next {@link #accept}. */
     Pipeline fork();

@@ -211,8 +211,7 @@ final class NettyEventLoop implements Scheduler {
 
     @Override
     public <T> CompletableFuture<T> runOnWorker(boolean isBackground, Supplier<T> work) {
-        StepWorkers.Job<T> job = new StepWorkers.Job<>(work);
-        return job.interruptOnCancel(offloadTo(stepWorkers.getExecutor(isBackground), job));
+        return offloadTo(stepWorkers.getExecutor(isBackground), work);
     }
 
     private <T> CompletableFuture<T> offloadTo(Executor executor, Supplier<T> work) {

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
@@ -48,24 +47,6 @@ class NettyEventLoopTest {
         });
         done.await();
         assertThat(log).containsExactly("first", "second", "background 1a", "background 1b", "background 2");
-    }
-
-    @Test
-    void cancellingAWorkersResultInterruptsIt() throws Exception {
-        loop.post(() -> {
-            CompletableFuture<Boolean> started = new CompletableFuture<>();
-            CompletableFuture<Boolean> result = loop.runOnWorker(true, () -> {
-                started.complete(true);
-                while (!Thread.currentThread().isInterrupted()) {
-                    LockSupport.park();
-                }
-                done.countDown();
-                return true;
-            });
-            started.join();
-            result.cancel(true);
-        });
-        assertThat(done.await(30, TimeUnit.SECONDS)).isTrue();
     }
 
     @Test

@@ -17,6 +17,7 @@ import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query survives bursts of output. One that fails is shown as failed, holds no input, and continues without a gap. */
@@ -123,6 +124,53 @@ class QueryFailureTest {
         assertThat(reader.getStableRows()).hasSize(19 + BURST_ROW_COUNT);
         script.world.runFor(15 * SECOND);
         assertThat(script.showQueries()).extracting(row -> row.get(1)).containsExactly("running", "replaced");
+    }
+
+    /** The estimate of a join's state depends on batch edges, so a second run can exceed the quota at an earlier time. */
+    @ParameterizedTest
+    @CsvSource({"300, false", "450, false", "300, true", "450, true"})
+    void replacementKeepsTheRecordOfAQueryWhoseStateExceededTheQuota(int rowsPerSecond, boolean restartsNodes) {
+        RecordReader firstReader = createQuery("SELECT a.amount AS first_amount, b.amount AS second_amount"
+                + " FROM readings a JOIN readings b ON a.amount = b.amount"
+                + " AND b.ts BETWEEN a.ts - INTERVAL '1' HOUR AND a.ts + INTERVAL '1' HOUR");
+        int second = 0;
+        for (; firstReader.getFailure().isEmpty(); second++) {
+            int start = second;
+            script.commitSegment(
+                    1,
+                    start,
+                    start + 1,
+                    IntStream.range(0, rowsPerSecond)
+                            .mapToObj(row -> new Reading(start, start * rowsPerSecond + row))
+                            .toArray(Reading[]::new));
+            script.world.runFor(SECOND / 10);
+        }
+        script.world.runFor(5 * SECOND);
+        if (restartsNodes) {
+            script.restartNodes();
+            script.world.runFor(10 * SECOND);
+        }
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY q AS SELECT amount AS first_amount, amount AS second_amount FROM readings");
+        script.world.runFor(15 * SECOND);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(5 * SECOND);
+        assertThat(reader.getFailure()).isEmpty();
+        assertThat(reader.getStableRows()).hasSize(second * rowsPerSecond);
+    }
+
+    @Test
+    void replacementKeepsTheDeliveredRowsOfAFailedQueryWhoseInputIsTrimmed() {
+        RecordReader firstReader = createQuery(PAIRS);
+        sendBurst();
+        assertThat(firstReader.getStableRows()).hasSize(12);
+        outlastRetention();
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY q AS SELECT amount AS first_amount, amount AS second_amount FROM readings");
+        script.world.runFor(15 * SECOND);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(5 * SECOND);
+        assertThat(reader.getStableRows()).isEqualTo(firstReader.getStableRows());
     }
 
     @Test

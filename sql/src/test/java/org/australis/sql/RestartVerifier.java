@@ -155,7 +155,7 @@ final class RestartVerifier {
             for (int port = 0; port < inputs.size(); port++) {
                 batches.add(new PortBatch(port, inputs.get(port).slice(cursor, to)));
             }
-            Pipeline.Chunk chunk = pipeline.runStep(batches, cursor, to);
+            Pipeline.Chunk chunk = pipeline.runStep(batches, cursor, to, true);
             assertThat(chunk.boundary()).isBetween(cursor + 1, to);
             assertThat(chunk.rows().slice(cursor, chunk.boundary()).rowCount())
                     .as("rows within the chunk from %d to %d", cursor, chunk.boundary())

@@ -64,15 +64,26 @@ final class ReplicaStore {
                 checkpoint);
     }
 
+    @Nullable
+    Checkpoint readCheckpoint() {
+        byte[] bytes = checkpointFile.read();
+        return bytes == null ? null : Checkpoint.decode(bytes);
+    }
+
     List<Feed> getOutputs() {
         return outputs;
+    }
+
+    /** Makes the logs durable. Calls must not overlap each other or {@link #save}. */
+    CompletableFuture<Void> syncOutputs() {
+        return CompletableFuture.allOf(outputs.stream().map(Feed::sync).toArray(CompletableFuture[]::new));
     }
 
     /** Makes the logs and then the checkpoint durable, and trims the logs to it. Calls must not overlap. */
     CompletableFuture<Boolean> save(Checkpoint checkpoint) {
         byte[] bytes = checkpoint.encode();
         List<Long> retainedFrom = checkpoint.retainedFrom();
-        return CompletableFuture.allOf(outputs.stream().map(Feed::sync).toArray(CompletableFuture[]::new))
+        return syncOutputs()
                 .thenCompose(_ -> {
                     CompletableFuture<Boolean> written = new CompletableFuture<>();
                     if (!closed) {

@@ -7,8 +7,8 @@ import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
-import org.australis.dpc.WorkMeter;
 import org.australis.protocol.admin.Futures;
+import org.australis.protocol.admin.WorkMeter;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.OriginTimeline;
 import org.australis.protocol.session.Session;
@@ -102,9 +102,9 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         long stableFrontier = getInput().getUnion().getStableFrontier();
         boolean isStableStep = isStable && lane.getCursor() < stableFrontier;
         Lane.Step step = lane.prepareStep(input, stepLimit, stableFrontier);
-        meter.recordStep(true, WorkMeter.Purpose.RECOMPUTATION, step);
+        meter.recordStep(true, WorkMeter.Purpose.RECOMPUTATION, step.getRowCount());
         Futures.addCallbacks(
-                scheduler.offloadInBackground(() -> Optional.ofNullable(step.computeOutput())
+                scheduler.offloadInBackground(() -> Optional.ofNullable(step.computeOutput(true))
                         .map(bucket -> bucket.segments().get(output))),
                 segment -> {
                     step.advanceLane();

@@ -123,8 +123,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             stop(recorded.reason(), recorded.cause() != FailureEntry.Cause.STATE_LOST);
             return;
         }
-        if (!failure.isEmpty()) {
-            LOG.info("Resuming {} from its checkpoint", getName());
+        if (!failure.isEmpty() && !tryResume()) {
             close();
             return;
         }
@@ -388,10 +387,38 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         }
     }
 
+    /** Restores the checkpoint's state but keeps the later output, since a second run may not reproduce all of it. */
+    private boolean tryResume() {
+        LOG.info("Resuming {} from its checkpoint", getName());
+        if (getDigest().isMismatched() || savingCheckpoint) {
+            return false;
+        }
+        try {
+            Checkpoint checkpoint = store.readCheckpoint();
+            program = query.compile(step, program.identity());
+            idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
+            getDigest().skipTo(checkpoint == null ? 0 : checkpoint.digest());
+        } catch (UncheckedIOException | AustralisException exception) {
+            LOG.warn("Restarting {}: {}", getName(), exception.getMessage());
+            return false;
+        }
+        failure = "";
+        nextCheckpointNanos = 0;
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(""));
+        return true;
+    }
+
+    /** Returns the end of the stable output in the logs, which is ahead of the lane after a resume. */
+    private long getLoggedFrontier() {
+        return Math.max(
+                getStableFrontier(),
+                getOutputs().stream().mapToLong(Feed::getStableFrontier).min().orElseThrow());
+    }
+
     /** Stops computing if this version of the query is replaced and has produced all of its output. Returns whether so. */
     private boolean stopAtSpanEnd() {
         long end = query.getEntry().span().to();
-        if (!isFinished && (end == Timestamps.END || getStableFrontier() < end)) {
+        if (!isFinished && (end == Timestamps.END || getLoggedFrontier() < end)) {
             return false;
         }
         finishComputing();
@@ -405,7 +432,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         nextCheckpointNanos = 0;
         if (!isFinished) {
             isFinished = true;
-            idleLane = new Lane(program, program.factory().create(), idleLane.getOutputFrontier());
+            idleLane = new Lane(program, program.factory().create(), getLoggedFrontier());
         }
     }
 
@@ -507,7 +534,12 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     private void saveCheckpoint() {
         if (!isStateUsable()) {
-            savingCheckpoint = false;
+            savingCheckpoint = !closed && !failure.isEmpty();
+            if (savingCheckpoint) {
+                // The delivered output must outlast a restart, since a second run may fail earlier.
+                nextCheckpointNanos = Long.MAX_VALUE;
+                Futures.addCallbacks(store.syncOutputs(), _ -> savingCheckpoint = false, this::onFailure);
+            }
             return;
         }
         long cursor = getStableFrontier();

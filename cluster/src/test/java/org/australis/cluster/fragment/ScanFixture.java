@@ -33,11 +33,11 @@ import org.australis.dpc.FragmentOutput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
 import org.australis.dpc.StepResources;
-import org.australis.dpc.WorkMeter;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
+import org.australis.protocol.admin.WorkMeter;
 import org.australis.testkit.SimulatedWorld;
 
 /** A scan that counts the rows of a {@link PartitionStore} per pane of 100 ticks, and restarts when the store resets it. */

@@ -44,8 +44,7 @@ public interface Scheduler {
     boolean canRunOnLoop(long estimatedNanos);
 
     /**
-     * Like {@link #offload}, but starts at once, on a thread of its own. The caller limits how many run. Cancelling the
-     * future, which only the loop may do, interrupts the thread.
+     * Like {@link #offload}, but starts at once, on a thread of its own. The caller limits how many run.
      *
      * @param isBackground whether the thread has a low priority
      */

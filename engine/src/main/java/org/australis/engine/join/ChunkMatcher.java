@@ -1,6 +1,7 @@
 package org.australis.engine.join;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.australis.core.batch.Batch;
@@ -20,6 +21,7 @@ final class ChunkMatcher {
     private final @Nullable ValueBand band;
     private final AdaptiveFilter filter;
     private RowPairs buffer = RowPairs.allocate(0);
+    private volatile boolean isCancelled;
 
     /** Receives the first {@code count} pairs, in the order of their candidates. They are valid only during the call. */
     @FunctionalInterface
@@ -30,6 +32,11 @@ final class ChunkMatcher {
     ChunkMatcher(JoinCondition condition, FailureListener failures) {
         band = condition.band();
         filter = condition.predicate().createFilter(failures);
+    }
+
+    /** The pairs of one step can take hours to test. Any thread may call it. */
+    void cancel() {
+        isCancelled = true;
     }
 
     /** Emits every pair as the left columns and then the right columns. */
@@ -136,6 +143,9 @@ final class ChunkMatcher {
     Probe createProbe(Chunk left, Chunk right, TimeRange range, boolean isLeftProbing, PairConsumer consumer) {
         buffer = buffer.leftRows().length == 0 ? RowPairs.allocate(BUFFER_CAPACITY) : buffer;
         IntConsumer bufferConsumer = candidateCount -> {
+            if (isCancelled) {
+                throw new CancellationException("the step of a join was cancelled");
+            }
             int count = filter.selectPairs(left.rows, right.rows, buffer, candidateCount);
             if (count > 0) {
                 consumer.acceptPairs(buffer, count);

@@ -192,6 +192,11 @@ public final class IntervalJoinOperator implements Operator {
     }
 
     @Override
+    public void cancel() {
+        matcher.cancel();
+    }
+
+    @Override
     public Operator fork() {
         IntervalJoinOperator copy = new IntervalJoinOperator(program);
         copy.previousBoundary = previousBoundary;

@@ -73,6 +73,11 @@ public final class LookupJoinOperator implements Operator {
     }
 
     @Override
+    public void cancel() {
+        matcher.cancel();
+    }
+
+    @Override
     public Operator fork() {
         LookupJoinOperator copy = new LookupJoinOperator(program, right.fork());
         copy.errors.setCount(errors.getCount());

@@ -53,6 +53,10 @@ final class LookupMatcher {
         matcher = new ChunkMatcher(program.condition(), failures);
     }
 
+    void cancel() {
+        matcher.cancel();
+    }
+
     /** Emits the result for {@code rows}. {@code timeColumn} may be -1 if the range of every part is unbounded. */
     void joinRows(Batch rows, int timeColumn, List<LookupSide.Part> parts, Consumer<Batch> output) {
         int step = program.limit() == null

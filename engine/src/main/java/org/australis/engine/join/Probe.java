@@ -1,6 +1,5 @@
 package org.australis.engine.join;
 
-import java.util.concurrent.CancellationException;
 import java.util.function.IntConsumer;
 import org.australis.engine.expression.RowPairs;
 import org.jspecify.annotations.Nullable;
@@ -127,10 +126,6 @@ final class Probe {
     }
 
     void flushCandidates() {
-        if (Thread.currentThread().isInterrupted()) {
-            // The pairs of one step can take hours to test, and its query may have been dropped.
-            throw new CancellationException("the step of a join was cancelled");
-        }
         if (bufferedCount > 0) {
             bufferConsumer.accept(bufferedCount);
             testedCount += bufferedCount;

@@ -62,6 +62,11 @@ public final class ReferenceJoinOperator implements StatelessOperator {
     }
 
     @Override
+    public void cancel() {
+        matcher.cancel();
+    }
+
+    @Override
     public Operator fork() {
         ReferenceJoinOperator copy = new ReferenceJoinOperator(program, table);
         copy.errors.setCount(errors.getCount());

@@ -28,6 +28,9 @@ public interface Operator {
     /** Returns the approximate heap size of the state, in constant time. */
     long estimateStateBytes();
 
+    /** Makes a running call that could take very long throw. Any thread may call it. The operator is then unusable. */
+    default void cancel() {}
+
     default long getErrorCount() {
         return 0;
     }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
-import org.australis.dpc.WorkMeter;
+import org.australis.protocol.admin.WorkMeter;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Topology;

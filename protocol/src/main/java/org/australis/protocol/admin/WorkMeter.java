@@ -1,4 +1,4 @@
-package org.australis.dpc;
+package org.australis.protocol.admin;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,10 +22,10 @@ public final class WorkMeter {
     private final long[] stepCounts = new long[2 * PURPOSES.length];
     private final long[] rowCounts = new long[2 * PURPOSES.length];
 
-    public void recordStep(boolean isScan, Purpose purpose, Lane.Step step) {
+    public void recordStep(boolean isScan, Purpose purpose, int rowCount) {
         int index = 2 * purpose.ordinal() + (isScan ? 1 : 0);
         stepCounts[index]++;
-        rowCounts[index] += step.getRowCount();
+        rowCounts[index] += rowCount;
     }
 
     public List<Total> listTotals() {
