@@ -17,6 +17,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [clock-skew](clock-skew.md) | Input that is dated ahead of the clock |
 | [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
+| [confirmation](confirmation.md) | Complete output is confirmed, not computed again |
 | [console](console.md) | The console and the cause of a wait |
 | [damaged-blocks](damaged-blocks.md) | Repairing one block of a record |
 | [delay-budget](delay-budget.md) | The delay budget |
@@ -69,6 +70,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [review-of-checks](review-of-checks.md) | Review of changed tests and checks |
 | [revision](revision.md) | Late input during an outage |
 | [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
+| [runtime-replacement](runtime-replacement.md) | Replacing the runtime in steps |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [released-data](released-data.md) | Testing that released data opens |
@@ -94,4 +96,5 @@ One file per design decision: the problem, the options, the measurements and wha
 | [why-a-cluster](why-a-cluster.md) | Why a cluster |
 | [why-a-new-engine](why-a-new-engine.md) | Why not an existing engine |
 | [window-aggregation](window-aggregation.md) | Window aggregation, top-N, OVER and sessions |
+| [worker-steps](worker-steps.md) | Expensive steps run on workers |
 | [write-behind](write-behind.md) | File calls and name lookups off the event loop |

@@ -31,8 +31,8 @@ replacement then begins at a fence.
 ## The boundary of a failed query's replacement
 
 It is the largest stable frontier of the record's replicas, all of which must have stopped. That is a bound on what was delivered unless a
-replica delivered rows, crashed before its checkpoint, and then failed *earlier* than in its first run, as did its peer. A failure that depends only on
-the input cannot do that; a node's quota can. Only a fence is a certain bound, and it leaves the gap that the statement is meant to avoid. A durable mark before
+replica delivered rows, crashed before its checkpoint, and then failed *earlier* than in its first run, as did its peer. The first guess was that only a node's quota can do that. An [independent check](independent-check.md) showed that a fragment's can too, since the
+estimate of a join's state depends on batch edges, and that a resume lost the unsynced output without any crash. So a stop now syncs the output, and a resume keeps it. Only a fence is a certain bound, and it leaves the gap that the statement is meant to avoid. A durable mark before
 each stable segment would put an fsync on every alert. So the statement takes the record as the replicas hold it, the manual says when
 to resume instead, and a connected subscriber that is beyond the boundary ends with an error.
 
