@@ -30,11 +30,19 @@ replacement then begins at a fence.
 
 ## The boundary of a failed query's replacement
 
-It is the largest stable frontier of the record's replicas, all of which must have stopped. That is a bound on what was delivered unless a
-replica delivered rows, crashed before its checkpoint, and then failed *earlier* than in its first run, as did its peer. The first guess was that only a node's quota can do that. An [independent check](independent-check.md) showed that a fragment's can too, since the
-estimate of a join's state depends on batch edges, and that a resume lost the unsynced output without any crash. So a stop now syncs the output, and a resume keeps it. Only a fence is a certain bound, and it leaves the gap that the statement is meant to avoid. A durable mark before
-each stable segment would put an fsync on every alert. So the statement takes the record as the replicas hold it, the manual says when
-to resume instead, and a connected subscriber that is beyond the boundary ends with an error.
+It must not be before any row that was delivered as stable. A fence is a certain bound, but leaves the gap that the statement is meant to avoid. A durable mark
+before each stable segment would put an fsync on every alert. So the boundary is the largest frontier in the failed fragment's entries, since no later stage can be beyond it.
+
+That holds unless a replica delivered rows, lost them, and then failed *earlier* than in its first run. The first guess was that only a node's quota can do that. An
+[independent check](independent-check.md) showed that a fragment's can too, since the estimate of a join's state depends on batch edges, and that a resume lost the
+unsynced output without any crash. Now:
+
+- A stop syncs the output, and a resume keeps it.
+- An entry says whether its frontier is final: the replica is new, has emitted stable output for input that was sent after it started, or has kept the output of such a run.
+  If one entry is not final, the statement takes a fence.
+
+A replica with no files at all counts as new. It could have lost its disk, or crashed before it first wrote to it, and then have failed before copying a peer. For that case a connected
+subscriber that is beyond the boundary ends with an error.
 
 ## Tests
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Topology;
@@ -171,6 +172,27 @@ class QueryFailureTest {
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(5 * SECOND);
         assertThat(reader.getStableRows()).isEqualTo(firstReader.getStableRows());
+    }
+
+    /** The restarted replicas cannot know how far their first run came, so the boundary must be a fence. */
+    @Test
+    void replacementAfterACrashAndAnEarlierFailureRedefinesNoDeliveredRow() {
+        script.listNodeNames().forEach(node -> setHeap(node, 16 * SMALL_HEAP_BYTES));
+        script.world.runFor(10 * SECOND);
+        RecordReader reader = createQuery(PAIRS);
+        sendSeconds(0, 12);
+
+        List<String> replicas = script.cluster.listReplicas("q", -1);
+
+        script.commitSegment(1, 12, 14, createReadings(BURST_ROW_COUNT, _ -> 12));
+        script.waitUntilStable(reader, 14);
+        replicas.forEach(node -> setHeap(node, SMALL_HEAP_BYTES));
+        script.world.runFor(8 * SECOND);
+        assertThat(showQuery()).contains("failed");
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY q AS SELECT amount AS first_amount, amount AS second_amount FROM readings");
+        assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").computeRecordStart())
+                .isGreaterThanOrEqualTo(14 * SECOND);
     }
 
     @Test

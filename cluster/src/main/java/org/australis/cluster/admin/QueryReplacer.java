@@ -1,21 +1,17 @@
 package org.australis.cluster.admin;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.ingest.streams.PartitionCaller;
-import org.australis.cluster.metadata.FailureEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.Futures;
 import org.australis.sql.statement.Statement;
 
@@ -35,13 +31,16 @@ final class QueryReplacer {
     CompletableFuture<String> replaceQuery(
             Statement.CreateQuery statement, QueryEntry oldVersion, CatalogDraft draft, Set<String> unreachableNodes) {
         CatalogSnapshot snapshot = draft.getSnapshot();
-        FailureEntry failure = QueryFailures.read(snapshot, oldVersion).findQueryFailure();
+        // A failed version whose record has a known end needs no fence, and is continued without a gap.
+        long recordEnd = QueryFailures.read(snapshot, oldVersion).findRecordEnd();
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
                 .thenCompose(candidate -> Futures.prefixError(
-                        failure != null && failure.cause() == FailureEntry.Cause.ERROR
-                                ? continueFailedVersion(draft, oldVersion, candidate)
+                        recordEnd != Timestamps.END
+                                ? endpoint.scheduler()
+                                        .offload(() ->
+                                                VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd))
                                 : QueryFence.commitFence(caller, snapshot, oldVersion)
                                         .thenCompose(fence -> endpoint.scheduler()
                                                 .offload(() -> resolveFence(draft, oldVersion, candidate, fence)))
@@ -51,36 +50,6 @@ final class QueryReplacer {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
                     return "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
-                });
-    }
-
-    /** Puts the boundary at the end of the record. It needs no fence, once every replica of the record has stopped. */
-    private CompletableFuture<Long> continueFailedVersion(
-            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate) {
-        return RecordReplicas.fetchStatuses(oldVersion, node -> StatusService.fetchFragmentStatuses(endpoint, node))
-                .thenApply(outputs -> {
-                    List<String> awaitedNodes = new ArrayList<>(oldVersion.listOutputNodes());
-                    long recordEnd = oldVersion.computeRecordStart();
-                    for (ClusterStatus.FragmentStatus output : outputs) {
-                        recordEnd = Math.max(recordEnd, output.stableFrontier());
-                        if (!output.failure().isEmpty()) {
-                            awaitedNodes.remove(output.node());
-                        }
-                    }
-                    for (FailureEntry entry :
-                            QueryFailures.read(draft.getSnapshot(), oldVersion).entries()) {
-                        if (entry.isOfFragment(oldVersion.stages().size() - 1, 0)) {
-                            recordEnd = Math.max(recordEnd, entry.stableFrontier());
-                            awaitedNodes.remove(entry.node());
-                        }
-                    }
-                    if (!awaitedNodes.isEmpty()) {
-                        throw new AustralisException(
-                                AustralisException.Code.UNAVAILABLE,
-                                "query " + oldVersion.name() + " has failed, but " + String.join(", ", awaitedNodes)
-                                        + " has not confirmed the end of its record; try again");
-                    }
-                    return VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd);
                 });
     }
 

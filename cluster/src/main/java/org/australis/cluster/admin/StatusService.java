@@ -82,10 +82,7 @@ public final class StatusService {
 
     /** Returns the fragment replicas of one node. */
     public CompletableFuture<List<FragmentStatus>> fetchFragmentStatuses(String node) {
-        return fetchFragmentStatuses(endpoint, node);
-    }
 
-    static CompletableFuture<List<FragmentStatus>> fetchFragmentStatuses(Endpoint endpoint, String node) {
         return endpoint.rpc()
                 .call(node, GET_NODE_REPORT, new ReportRequest(0), NodeProbe.TIMEOUT_NANOS)
                 .thenApply(NodeReport::fragments);

@@ -26,7 +26,13 @@ final class FailureRecorder {
         this.catalog = catalog;
     }
 
-    void recordFailure(FragmentId id, FailureEntry.Cause cause, String reason, long stableFrontier, long retainedFrom) {
+    void recordFailure(
+            FragmentId id,
+            FailureEntry.Cause cause,
+            String reason,
+            long stableFrontier,
+            boolean isFrontierFinal,
+            long retainedFrom) {
         unrecordedFailures.putIfAbsent(
                 id,
                 new FailureEntry(
@@ -37,6 +43,7 @@ final class FailureRecorder {
                         cause,
                         reason,
                         stableFrontier,
+                        isFrontierFinal,
                         retainedFrom));
         submitFailures();
     }

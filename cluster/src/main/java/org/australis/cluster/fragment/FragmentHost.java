@@ -239,7 +239,8 @@ public final class FragmentHost {
             LOG.warn("Cannot start a replica of {}: {}", id, error.getMessage());
         } else if (query.isRunning() && failures.findFailure(query, id) == null) {
             String reason = FragmentFailures.report(query.getEntry().name(), error);
-            failures.recordFailure(id, FailureEntry.Cause.ERROR, reason, Timestamps.BEGINNING, Timestamps.BEGINNING);
+            failures.recordFailure(
+                    id, FailureEntry.Cause.ERROR, reason, Timestamps.BEGINNING, false, Timestamps.BEGINNING);
         }
     }
 

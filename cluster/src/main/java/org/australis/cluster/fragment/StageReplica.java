@@ -47,6 +47,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private final ConsumerCheckpoints consumerCheckpoints;
     private final DeployedQuery query;
     private final FragmentId id;
+    private final long startNanos;
     private final QueryPlan.StageInput step;
 
     private final ReplicaStore store;
@@ -68,6 +69,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private long nextCheckpointNanos;
     private boolean savingCheckpoint;
     private String failure = "";
+    /** Whether this run has passed all stable output that an earlier one may have delivered and then lost. */
+    private boolean isFrontierFinal;
+
     private boolean isFinished;
     private boolean closed;
 
@@ -84,6 +88,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         this.consumerCheckpoints = consumerCheckpoints;
         this.query = query;
         this.id = id;
+        startNanos = endpoint.monotonicNanos();
+        isFrontierFinal = !endpoint.storage().exists(id.toDirectory());
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
@@ -119,6 +125,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         }
         FailureEntry recorded = failures.findFailure(query, id);
         if (recorded != null) {
+            FailureEntry own = query.getFailures().findReplicaFailure(id.stage(), id.partition(), endpoint.name());
+            isFrontierFinal |= own != null && own.isFrontierFinal() && own.stableFrontier() <= getLoggedFrontier();
             // A lost state is recomputed by a new version, for which subscribers wait.
             stop(recorded.reason(), recorded.cause() != FailureEntry.Cause.STATE_LOST);
             return;
@@ -181,6 +189,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             return;
         }
         LOG.info("Copied the state of {} from a peer", getName());
+        isFrontierFinal = false;
         // An abandoned step may still use the old program.
         program = query.compile(step, program.identity());
         idleLane = restoreLane(copy);
@@ -321,6 +330,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 isRevision,
                 isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from()));
         if (bucket.isStable() && inputs != null) {
+            isFrontierFinal |= originNanos > startNanos;
             inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
         }
     }
@@ -455,7 +465,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     private void fail(FailureEntry.Cause cause, String reason, long retainedFrom) {
         if (!query.getEntry().dropped()) {
-            failures.recordFailure(id, cause, reason, getOutputs().getFirst().getStableFrontier(), retainedFrom);
+            failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal, retainedFrom);
         }
         applyCatalog();
     }

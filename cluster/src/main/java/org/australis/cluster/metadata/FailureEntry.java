@@ -7,6 +7,7 @@ import org.australis.cluster.catalog.CatalogKind;
  *
  * @param reason for subscribers and operators
  * @param stableFrontier the end of the replica's stable output when it stopped
+ * @param isFrontierFinal whether no earlier run of the replica can have delivered stable output beyond {@code stableFrontier}
  * @param retainedFrom the time before which the ingest logs refused input, or {@code Timestamps.BEGINNING}
  */
 public record FailureEntry(
@@ -17,6 +18,7 @@ public record FailureEntry(
         Cause cause,
         String reason,
         long stableFrontier,
+        boolean isFrontierFinal,
         long retainedFrom) {
     public static final CatalogKind<FailureEntry> KIND = new CatalogKind<>("failure", FailureEntry.class);
 
@@ -39,6 +41,7 @@ public record FailureEntry(
     }
 
     public FailureEntry withCause(Cause newCause, String newReason) {
-        return new FailureEntry(queryId, stage, partition, node, newCause, newReason, stableFrontier, retainedFrom);
+        return new FailureEntry(
+                queryId, stage, partition, node, newCause, newReason, stableFrontier, isFrontierFinal, retainedFrom);
     }
 }

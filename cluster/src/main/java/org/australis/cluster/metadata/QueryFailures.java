@@ -3,6 +3,7 @@ package org.australis.cluster.metadata;
 import java.util.Comparator;
 import java.util.List;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,22 @@ public record QueryFailures(QueryEntry query, List<FailureEntry> entries) {
                                 .isEmpty())
                         .min(Comparator.comparing(FailureEntry::cause))
                         .orElse(null);
+    }
+
+    /**
+     * Returns a time beyond which the failed version has delivered no stable output, and up to which its failed fragment
+     * has output. Returns {@code Timestamps.END} if the version has not failed, or a replica cannot rule out later output.
+     */
+    public long findRecordEnd() {
+        FailureEntry failure = findQueryFailure();
+        return failure == null
+                ? Timestamps.END
+                : listReplicaFailures().stream()
+                        .filter(entry -> entry.isOfFragment(failure.stage(), failure.partition()))
+                        .mapToLong(entry -> entry.cause() == FailureEntry.Cause.ERROR && entry.isFrontierFinal()
+                                ? entry.stableFrontier()
+                                : Timestamps.END)
+                        .reduce(query.computeRecordStart(), Math::max);
     }
 
     public List<String> listRunningReplicas(int stage, int partition) {
