@@ -18,6 +18,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [clustering](clustering.md) | Clustering detections in time and value |
 | [cold-start-and-overload](cold-start-and-overload.md) | Cold start, overload, and the cost of a boundary |
 | [confirmation](confirmation.md) | Complete output is confirmed, not computed again |
+| [commit-path](commit-path.md) | Ingest commits run in the foreground, on one stream |
 | [console](console.md) | The console and the cause of a wait |
 | [damaged-blocks](damaged-blocks.md) | Repairing one block of a record |
 | [delay-budget](delay-budget.md) | The delay budget |

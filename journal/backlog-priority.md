@@ -43,3 +43,4 @@ the cost is about 3.3 core-seconds.
 A background share of 1 ms in 20 on a saturated loop was a priority inversion. The commit waited for background frames, the
 scans ran two lanes while the commit was behind, and that kept the loop saturated: one member's background took 1.5% of its
 loop. The share is now a fifth.
+Commits have since [left the background](commit-path.md) altogether.

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -167,6 +168,13 @@ final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf> implement
     @Override
     public void deliverInBackground() {
         backgroundInbox = new BackgroundInbox(loop, Objects.requireNonNull(channel));
+    }
+
+    @Override
+    public void raiseReadLimit(int byteCount) {
+        MaxMessagesRecvByteBufAllocator allocator =
+                Objects.requireNonNull(channel).config().getRecvByteBufAllocator();
+        allocator.maxMessagesPerRead(Math.max(allocator.maxMessagesPerRead(), byteCount / TcpTransport.MAX_READ_BYTES));
     }
 
     @Override

@@ -30,7 +30,7 @@ final class TcpTransport implements Transport {
     private static final Logger LOGGER = LoggerFactory.getLogger(TcpTransport.class);
 
     /** Together these bound the bytes that one poll reads from one connection. */
-    private static final int MAX_READ_BYTES = 64 << 10;
+    static final int MAX_READ_BYTES = 64 << 10;
 
     private static final int MAX_READS_PER_POLL = 4;
 

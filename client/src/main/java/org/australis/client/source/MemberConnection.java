@@ -15,12 +15,12 @@ import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
-/** A source's two sessions with one member: LIVE for fresh segments and announcements, and BULK for backlog. */
+/** A source's two sessions with one member: LIVE for fresh segments and announcements, and INGEST while it has backlog. */
 final class MemberConnection {
     /** A member sends a frame at least every 100 ms. */
     private static final long MAX_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
 
-    private static final long MAX_RECEIPT_DELAY_NANOS = 150 * Timestamps.MILLISECOND;
+    private static final long MAX_RECEIPT_GAP_NANOS = 150 * Timestamps.MILLISECOND;
     /** A longer round trip is a fault of the member or its link, however long it has lasted. */
     private static final long MAX_ROUND_TRIP_NANOS = 300 * Timestamps.MILLISECOND;
 
@@ -43,15 +43,21 @@ final class MemberConnection {
     private final boolean inHomeRegion;
     private final Listener listener;
     private final Session liveSession;
-    /** When each live segment without a receipt was sent. */
-    private final Deque<Long> sendTimes = new ArrayDeque<>();
 
-    private @Nullable Session bulkSession;
+    /** The size of each backlog segment without a receipt. */
+    private final Deque<Integer> backlogSizes = new ArrayDeque<>();
+
+    private @Nullable Session backlogSession;
+    private long backlogBytes;
+    private long backlogCreditBytes;
     private Term primaryTerm = Term.NONE;
     private @Nullable Term followedTerm;
+    private int awaitedReceiptCount;
     private int declaredStreamCount;
     private long nextHeartbeatNanos;
     private long lastHedgedId;
+    /** The time of the last receipt, or of the first live segment after all receipts had arrived. */
+    private long lastProgressNanos;
 
     MemberConnection(Endpoint endpoint, String name, String table, String region, Listener listener) {
         this.endpoint = endpoint;
@@ -77,13 +83,18 @@ final class MemberConnection {
         return followedTerm == null || followedTerm.equals(term);
     }
 
-    /** Returns whether the member is neither silent nor late with a receipt. */
+    /** Returns whether neither the frames nor the receipts of the member have stopped. Late receipts are no failure. */
     boolean isResponsive() {
         return liveSession.getSilenceNanos() < MAX_SILENCE_NANOS
-                && (sendTimes.isEmpty()
-                        || endpoint.monotonicNanos() - sendTimes.getFirst()
-                                < MAX_RECEIPT_DELAY_NANOS
+                && (awaitedReceiptCount == 0
+                        || endpoint.monotonicNanos() - lastProgressNanos
+                                < MAX_RECEIPT_GAP_NANOS
                                         + Math.min(liveSession.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS));
+    }
+
+    /** Returns whether the frames of this member are much longer in transit than those of {@code other}. */
+    boolean hasSlowerLinkThan(MemberConnection other) {
+        return other.isResponsive() && getExcessTransitNanos() - other.getExcessTransitNanos() > MAX_RECEIPT_GAP_NANOS;
     }
 
     /** Sends a segment with its origin, or returns false for lack of credit. */
@@ -92,20 +103,35 @@ final class MemberConnection {
             return false;
         }
         liveSession.send(segment.createMessage(true)::write);
-        sendTimes.add(endpoint.monotonicNanos());
+        if (awaitedReceiptCount++ == 0) {
+            lastProgressNanos = endpoint.monotonicNanos();
+        }
         return true;
     }
 
     /** Sends a segment as backlog, or returns false for lack of credit. */
     boolean trySendBacklog(PendingSegment segment) {
-        if (bulkSession == null) {
-            bulkSession = endpoint.messenger().connect(name, Service.SOURCE, TrafficClass.BULK, new Handler(false));
+        if (backlogSession == null) {
+            backlogSession =
+                    endpoint.messenger().connect(name, Service.SOURCE, TrafficClass.INGEST, new Handler(false));
         }
-        if (!bulkSession.isWritable()) {
+        if ((!backlogSizes.isEmpty() && backlogBytes >= backlogCreditBytes) || !backlogSession.isWritable()) {
             return false;
         }
-        bulkSession.send(segment.createMessage(false)::write);
+        SourceMessage.Segment message = segment.createMessage(false);
+        backlogSession.send(message::write);
+        backlogSizes.add(message.estimateMemoryBytes());
+        backlogBytes += backlogSizes.getLast();
         return true;
+    }
+
+    /** Closes the backlog session if it awaits no receipt, which returns its credit to the other sources. */
+    void closeIdleBacklogSession() {
+        if (backlogSession != null && backlogSizes.isEmpty()) {
+            backlogSession.close();
+            backlogSession = null;
+            backlogCreditBytes = 0;
+        }
     }
 
     /** Sends a live segment to this member as a second copy, unless it or a later one has been sent so. */
@@ -129,9 +155,16 @@ final class MemberConnection {
 
     void close() {
         liveSession.close();
-        if (bulkSession != null) {
-            bulkSession.close();
+        if (backlogSession != null) {
+            backlogSession.close();
         }
+    }
+
+    /** A frame carries the time at which it was sent, so a busy member does not increase this. */
+    private long getExcessTransitNanos() {
+        return liveSession.getFrameAgeNanos()
+                - liveSession.getSilenceNanos()
+                - Math.min(liveSession.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS) / 2;
     }
 
     private final class Handler implements SessionHandler {
@@ -154,7 +187,12 @@ final class MemberConnection {
                 primaryTerm = status.primaryTerm();
                 followedTerm = status.followedTerm();
             } else if (live && message instanceof MemberMessage.Receipt) {
-                sendTimes.pollFirst();
+                awaitedReceiptCount--;
+                lastProgressNanos = endpoint.monotonicNanos();
+            } else if (message instanceof MemberMessage.Receipt && !backlogSizes.isEmpty()) {
+                backlogBytes -= backlogSizes.removeFirst();
+            } else if (message instanceof MemberMessage.Credit credit) {
+                backlogCreditBytes = credit.byteCount();
             }
             listener.onMessage(MemberConnection.this, message);
         }
@@ -168,9 +206,13 @@ final class MemberConnection {
         public void onClose(Session session) {
             if (live) {
                 primaryTerm = Term.NONE;
-                sendTimes.clear();
+                awaitedReceiptCount = 0;
                 declaredStreamCount = 0;
                 lastHedgedId = 0;
+            } else {
+                backlogSizes.clear();
+                backlogBytes = 0;
+                backlogCreditBytes = 0;
             }
             listener.onInterruption(MemberConnection.this);
         }

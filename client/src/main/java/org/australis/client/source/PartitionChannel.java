@@ -78,7 +78,9 @@ final class PartitionChannel implements MemberConnection.Listener {
     }
 
     boolean hasResponsivePrimary() {
-        return primary != null && primary.isResponsive();
+        return primary != null
+                && primary.isResponsive()
+                && members.values().stream().noneMatch(primary::hasSlowerLinkThan);
     }
 
     /** Connects to more nodes. Those that are not members say who is. */
@@ -118,6 +120,11 @@ final class PartitionChannel implements MemberConnection.Listener {
             requeuePausedSegments(1);
         }
         sendSegments();
+        for (MemberConnection member : members.values()) {
+            if (!member.equals(primary) || unsentSegments.isEmpty()) {
+                member.closeIdleBacklogSession();
+            }
+        }
         MemberConnection target = hasResponsivePrimary() ? primary : findHedgeTarget();
         if (target != null) {
             target.sendHeartbeat(
@@ -136,6 +143,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             case MemberMessage.Status status -> handleStatus(status);
             case MemberMessage.Commit commit -> commitTracker.handleAnnouncement(commit.committed());
             case MemberMessage.Receipt receipt -> handleReceipt(member, receipt);
+            case MemberMessage.Credit _ -> {}
         }
         if (!unsentSegments.isEmpty()) {
             sendSegments();

@@ -67,7 +67,7 @@ final class HostedPartition implements Member.Listener {
         member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
         sequencer = new Sequencer(member);
         ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
-        gateway = new SourceGateway(member, sequencer, clockGuard);
+        gateway = new SourceGateway(endpoint.environment(), member, sequencer, clockGuard);
         coordinator = new StreamCoordinator(member, gateway::isSourceConnected, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
@@ -106,6 +106,7 @@ final class HostedPartition implements Member.Listener {
             }
             member.poll();
             gateway.updateIsolation();
+            gateway.resumeBacklog();
             Primary primary = member.getPrimary();
             if (primary != null) {
                 reconciler.poll(primary);

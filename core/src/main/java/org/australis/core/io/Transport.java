@@ -17,6 +17,9 @@ public interface Transport {
          */
         default void deliverInBackground() {}
 
+        /** Lets one poll read about {@code byteCount}, so that a busy loop, which polls rarely, does not limit the throughput. */
+        default void raiseReadLimit(int byteCount) {}
+
         /** Returns whether frames have arrived that wait for the loop's spare capacity. */
         default boolean hasUndeliveredFrames() {
             return false;

@@ -23,7 +23,7 @@ final class Connector {
     private static final long ATTEMPT_TIMEOUT_NANOS = 900 * Timestamps.MILLISECOND;
     /** At healing all pending attempts connect at once, so none waits much longer than a TLS handshake takes. */
     private static final int ATTEMPT_ROUND_TRIP_COUNT = 3;
-    /** From then on, only LIVE connections make frequent attempts. */
+    /** From then on, only LIVE and INGEST connections make frequent attempts. */
     private static final long LONG_OUTAGE_NANOS = 5 * Timestamps.SECOND;
     /** One attempt is kept this long, so that a very slow link still connects. */
     private static final long OLDEST_ATTEMPT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
@@ -91,7 +91,7 @@ final class Connector {
                 && directAttempts.stream()
                         .noneMatch(attempt -> now < attempt.verificationStartTime + VERIFICATION_HOLD_NANOS)) {
             boolean isRare =
-                    relayed || (trafficClass != TrafficClass.LIVE && now - unansweredSinceTime > LONG_OUTAGE_NANOS);
+                    relayed || (!trafficClass.detectsStalls() && now - unansweredSinceTime > LONG_OUTAGE_NANOS);
             nextAttemptTime = now + (isRare ? RARE_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
             unansweredSinceTime = Math.min(unansweredSinceTime, now);
             directAttempts.add(new Attempt(now, null));

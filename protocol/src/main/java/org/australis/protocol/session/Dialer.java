@@ -142,7 +142,7 @@ final class Dialer {
     }
 
     private boolean isBroken() {
-        return link == null || (trafficClass == TrafficClass.LIVE && link.isStalled());
+        return link == null || (trafficClass.detectsStalls() && link.isStalled());
     }
 
     /** After the answer, the current link gets one more tick, in case the node has just resumed from a pause. */

@@ -12,9 +12,6 @@ final class FrameWriter {
     static final int DATA_FRAME = 0;
     static final int REFUSAL_FRAME = 1;
 
-    /** Well below the transport's limit, so that one frame on a slow link does not look like silence. */
-    static final int MAX_BODY_BYTES = 128 << 10;
-
     private static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
     private static final int ACKNOWLEDGEMENTS_PER_CREDIT = 16;
     private static final int MAX_RETAINED_BYTES = 64 << 10;
@@ -23,16 +20,23 @@ final class FrameWriter {
     private final Clock clock;
     private final PeerClock peerClock;
     private final int creditBytes;
+    private final int maxBodyBytes;
     private WireWriter body = new WireWriter();
     private long bytesInFlight;
     private int bytesToAcknowledge;
     private long lastSendTime;
 
-    FrameWriter(Transport.Connection connection, Clock clock, PeerClock peerClock, int creditBytes) {
+    FrameWriter(
+            Transport.Connection connection,
+            Clock clock,
+            PeerClock peerClock,
+            int creditBytes,
+            TrafficClass trafficClass) {
         this.connection = connection;
         this.clock = clock;
         this.peerClock = peerClock;
         this.creditBytes = creditBytes;
+        maxBodyBytes = trafficClass.getMaxBodyBytes();
     }
 
     /** {@code isDialerRemoved} tells a node that it has been removed, which it can no longer learn from the catalog. */
@@ -57,7 +61,7 @@ final class FrameWriter {
     void writeMessage(long sessionId, byte[] bytes, int length) {
         int offset = 0;
         do {
-            int partLength = Math.min(length - offset, MAX_BODY_BYTES);
+            int partLength = Math.min(length - offset, maxBodyBytes);
             beginRecord(offset + partLength < length ? RecordType.CHUNK : RecordType.MESSAGE, sessionId, partLength);
             body.writeVarLong(partLength);
             body.writeRaw(bytes, offset, partLength);
@@ -104,7 +108,7 @@ final class FrameWriter {
     }
 
     private void beginRecord(RecordType type, long sessionId, int payloadBytes) {
-        if (body.size() > 0 && body.size() + payloadBytes > MAX_BODY_BYTES) {
+        if (body.size() > 0 && body.size() + payloadBytes > maxBodyBytes) {
             sendFrame();
         }
         body.writeVarLong(type.createTag(sessionId));

@@ -73,11 +73,13 @@ final class Link {
         this.principal = principal;
         this.dialer = dialer;
         partialMessageBytes = messenger.getClientMessageBudget().reserveBytes(0);
-        heartbeatIdleNanos = dialer == null && trafficClass == TrafficClass.LIVE ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
+        heartbeatIdleNanos = dialer == null && trafficClass.detectsStalls() ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
         isControl = trafficClass == TrafficClass.CONTROL || trafficClass == TrafficClass.CONSENSUS;
-        writer = new FrameWriter(connection, messenger.getClock(), peerClock, messenger.getCreditBytes());
+        writer = new FrameWriter(connection, messenger.getClock(), peerClock, messenger.getCreditBytes(), trafficClass);
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();
+        } else if (trafficClass == TrafficClass.INGEST && principal.role() == Role.NODE) {
+            connection.raiseReadLimit(messenger.getCreditBytes());
         }
         lastReceiveTime = messenger.getClock().monotonicNanos();
     }

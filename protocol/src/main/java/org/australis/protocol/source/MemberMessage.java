@@ -13,7 +13,8 @@ public sealed interface MemberMessage {
     enum Type {
         STATUS,
         RECEIPT,
-        COMMIT
+        COMMIT,
+        CREDIT
     }
 
     void write(WireWriter writer);
@@ -36,6 +37,7 @@ public sealed interface MemberMessage {
                                 : null,
                         Details.read(reader));
             case COMMIT -> new Commit(LogOutline.read(reader));
+            case CREDIT -> new Credit(reader.readVarLong());
         };
     }
 
@@ -114,6 +116,18 @@ public sealed interface MemberMessage {
             if (hole != null) {
                 hole.write(writer);
             }
+        }
+    }
+
+    /**
+     * Limits the segments of a backlog session that have no receipt, by {@link SourceMessage.Segment#estimateMemoryBytes}.
+     * The last segment may exceed the limit, so one segment is always allowed.
+     */
+    record Credit(long byteCount) implements MemberMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.CREDIT);
+            writer.writeVarLong(byteCount);
         }
     }
 

@@ -41,7 +41,8 @@ public sealed interface SourceMessage {
     /**
      * The first message of a session. It selects the partition.
      *
-     * @param watching whether the member announces its status and commits on this session
+     * @param watching whether the member announces its status and commits on this session. Otherwise it is a backlog
+     *     session, which needs {@link MemberMessage.Credit}.
      */
     record Hello(String table, String region, boolean watching) implements SourceMessage {
         @Override
@@ -54,7 +55,7 @@ public sealed interface SourceMessage {
     }
 
     /**
-     * All rows of some streams in {@code [from, to)}. The member answers each with one receipt, in order.
+     * All rows of some streams in {@code [from, to)}. The member answers each with one receipt.
      *
      * @param originNanos when the segment was first sent, on the source's monotonic clock, or {@link #NO_ORIGIN}
      * @param rows in the form of {@code BatchCodec}
@@ -64,6 +65,18 @@ public sealed interface SourceMessage {
     record Segment(
             long id, List<String> streams, long from, long to, long originNanos, byte[] rows, boolean toleratesPause)
             implements SourceMessage {
+        private static final int OVERHEAD_BYTES = 256;
+        private static final int STREAM_OVERHEAD_BYTES = 48;
+
+        /** Returns the heap that the decoded message takes. */
+        public int estimateMemoryBytes() {
+            return OVERHEAD_BYTES
+                    + rows.length
+                    + streams.stream()
+                            .mapToInt(name -> STREAM_OVERHEAD_BYTES + name.length())
+                            .sum();
+        }
+
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.SEGMENT);

@@ -47,7 +47,11 @@ class SessionAuthenticationTest {
             public void onConnect() {
                 tunnel.send(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind).encode());
                 FrameWriter writer = new FrameWriter(
-                        tunnel, client.environment().clock(), new PeerClock(), Capacities.DEFAULT.creditBytes());
+                        tunnel,
+                        client.environment().clock(),
+                        new PeerClock(),
+                        Capacities.DEFAULT.creditBytes(),
+                        TrafficClass.LIVE);
                 writer.writeOpen(0, Service.FEED);
                 writer.sendFrame();
             }

@@ -73,6 +73,8 @@ public final class SourceAcceptor implements SessionHandler {
             case SourceMessage.Hello hello -> {
                 if (hello.watching()) {
                     gateway.addWatcher(session);
+                } else {
+                    gateway.addBacklogSession(session);
                 }
             }
         }

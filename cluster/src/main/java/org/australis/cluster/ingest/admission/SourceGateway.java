@@ -14,6 +14,7 @@ import org.australis.cluster.ingest.replication.Primary;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.store.SegmentRows;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Environment;
 import org.australis.protocol.security.Role;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.source.LogOutline;
@@ -24,7 +25,7 @@ import org.australis.protocol.source.Term;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves the sources of one partition. It keeps no state per unacknowledged segment. */
+/** Serves the sources of one partition. It keeps no state for a segment that has its receipt. */
 public final class SourceGateway {
     private static final Logger LOG = LoggerFactory.getLogger(SourceGateway.class);
     private static final int ANNOUNCED_TERM_COUNT = 8;
@@ -32,6 +33,7 @@ public final class SourceGateway {
     private final Member member;
     private final Sequencer sequencer;
     private final ClockGuard clockGuard;
+    private final BacklogQueue backlogQueue;
     private final Map<Session, Watcher> watchers = new LinkedHashMap<>();
     /** The largest index in any receipt, per source. It is shared by a source's two sessions. */
     private final Map<String, Long> receiptIndexes = new HashMap<>();
@@ -45,10 +47,11 @@ public final class SourceGateway {
         private LogPosition announced = LogPosition.NONE;
     }
 
-    public SourceGateway(Member member, Sequencer sequencer, ClockGuard clockGuard) {
+    public SourceGateway(Environment environment, Member member, Sequencer sequencer, ClockGuard clockGuard) {
         this.member = member;
         this.sequencer = sequencer;
         this.clockGuard = clockGuard;
+        backlogQueue = new BacklogQueue(environment, member, this::answerSegment);
     }
 
     /** Tells the sources if this member has lost or regained contact with the primary. */
@@ -62,6 +65,11 @@ public final class SourceGateway {
     /** Tells each source about the replica set and this member's role. */
     public void announceStatus() {
         watchers.keySet().forEach(session -> session.send(createStatus()::write));
+    }
+
+    /** Continues with the queued backlog if a change of the role or of a backup allows it. */
+    public void resumeBacklog() {
+        backlogQueue.scheduleAdmission();
     }
 
     /** Announces the commit index to the sources that wait for it, or to all that have not heard it. */
@@ -87,6 +95,7 @@ public final class SourceGateway {
 
     public void close() {
         watchers.keySet().forEach(Session::close);
+        backlogQueue.close();
     }
 
     void addWatcher(Session session) {
@@ -96,7 +105,12 @@ public final class SourceGateway {
         announceCommit(false);
     }
 
+    void addBacklogSession(Session session) {
+        backlogQueue.addSession(session);
+    }
+
     void removeSession(Session session) {
+        backlogQueue.removeSession(session);
         watchers.remove(session);
         if (watchers.keySet().stream().noneMatch(other -> other.getPeerName().equals(session.getPeerName()))) {
             receiptIndexes.remove(session.getPeerName());
@@ -125,6 +139,14 @@ public final class SourceGateway {
     }
 
     void handleSegment(Session session, SourceMessage.Segment message) {
+        if (watchers.containsKey(session)) {
+            answerSegment(session, message);
+        } else {
+            backlogQueue.addSegment(session, message);
+        }
+    }
+
+    private void answerSegment(Session session, SourceMessage.Segment message) {
         MemberMessage.Receipt receipt = new MemberMessage.Receipt(message.id(), null, null);
         try {
             if (member.isMember()) {

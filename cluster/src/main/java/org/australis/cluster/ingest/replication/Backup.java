@@ -1,9 +1,5 @@
 package org.australis.cluster.ingest.replication;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.australis.cluster.ingest.PartitionView;
-import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.core.AustralisException;
@@ -16,19 +12,21 @@ final class Backup {
     private static final long MAX_INSTALL_DELAY_NANOS = 400 * Timestamps.MILLISECOND;
 
     private final Replica replica;
+    private final PeerGroup peers;
     private final PartitionStore store;
     private final Session session;
     private final PeerMessage.Lead lead;
-    private final Map<Long, EncodedEntry> earlyEntries = new HashMap<>();
     private final Runnable acknowledgeTask = this::sendAcknowledgement;
     private boolean following;
     private boolean closed;
     private long acknowledgedIndex;
+    private long queueNanos;
     private long installDeadlineNanos = Long.MIN_VALUE;
 
     /** Follows a primary whose term has been promised, and whose log equals the local one up to {@code commonIndex}. */
-    Backup(Replica replica, Session session, PeerMessage.Lead lead, long commonIndex) {
+    Backup(Replica replica, PeerGroup peers, Session session, PeerMessage.Lead lead, long commonIndex) {
         this.replica = replica;
+        this.peers = peers;
         this.store = replica.store;
         this.session = session;
         this.lead = lead;
@@ -62,22 +60,13 @@ final class Backup {
 
     void handleAppend(PeerMessage.Append append, long originNanos) {
         EntryLog log = store.getLog();
-        if (append.index() <= log.getLastIndex()) {
-            throw AustralisException.corrupt("entry " + append.index() + " arrived twice in round " + append.round());
-        }
-        if (append.index() > log.getLastIndex() + 1) {
-            earlyEntries.put(append.index(), append.entry());
-            if (originNanos != PartitionView.NO_ORIGIN) {
-                store.offer(append.entry(), originNanos);
-            }
-            return;
+        if (append.index() != log.getLastIndex() + 1) {
+            throw AustralisException.corrupt("entry " + append.index() + " of round " + append.round()
+                    + " does not follow the last index " + log.getLastIndex());
         }
         replica.append(append.entry(), null, originNanos);
-        for (EncodedEntry entry = earlyEntries.remove(log.getLastIndex() + 1);
-                entry != null;
-                entry = earlyEntries.remove(log.getLastIndex() + 1)) {
-            replica.append(entry, null, PartitionView.NO_ORIGIN);
-        }
+        queueNanos = Math.max(
+                0, Timestamps.subtract(session.getFrameAgeNanos(), peers.getFrameAgeNanos(session.getPeerName())));
         replica.syncLog(acknowledgeTask);
     }
 
@@ -96,7 +85,7 @@ final class Backup {
                 && replica.endpoint.monotonicNanos() < installDeadlineNanos;
         if (following && !closed && index > acknowledgedIndex && !installing && replica.isEligible()) {
             acknowledgedIndex = index;
-            session.send(new PeerMessage.Acknowledge(lead.round(), index)::write);
+            session.send(new PeerMessage.Acknowledge(lead.round(), index, queueNanos)::write);
         }
     }
 

@@ -1,45 +1,64 @@
 package org.australis.cluster.ingest.replication;
 
-import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
+import java.util.LinkedHashMap;
+import java.util.Objects;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
-import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.protocol.session.TrafficClass;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The primary's side of one backup. A backup that keeps up gets live entries on the LIVE connection. One that is behind
- * gets the log from disk on the BULK connection, and each live segment also as an offer, so that its scans stay fresh.
+ * The primary's side of one backup: one ordered stream of entries on the INGEST connection, limited only by that
+ * connection's credit. Entries that wait for credit stay in the log, not in memory.
+ *
+ * <p>A round passes through the {@link State}s in their order. It sends each entry once. Only before it is CURRENT, a live
+ * segment is also sent as an offer, because the entries of a whole outage may precede it. A late acknowledgement never
+ * changes the state. See journal/commit-path.md.
  */
 final class BackupLink {
-    private static final long MAX_UNACKNOWLEDGED_BYTES = 32 << 20;
-    /** Bounds what the backup buffers while a live entry waits for earlier ones on the other connection. */
-    private static final long MAX_UNACKNOWLEDGED_LIVE_BYTES = 4 << 20;
+    /** Older live entries that still wait for credit are sent as backlog. */
+    private static final int MAX_UNSENT_ORIGIN_COUNT = 1 << 12;
+
+    private enum State {
+        /** The backup has not yet reported a log that the stream can continue. */
+        HANDSHAKE,
+        /** The stream carries entries that were logged before the round, and then those logged meanwhile. */
+        CATCHING_UP,
+        CURRENT
+    }
 
     private final Replica replica;
+    private final PeerGroup peers;
+    private final String name;
     private final Term term;
     private final boolean newcomer;
     private final Runnable progressListener;
-    private final PeerSession liveSession;
-    private final PeerSession bulkSession;
-    private final IntArrayFIFOQueue unacknowledgedSizes = new IntArrayFIFOQueue();
+    private final PeerSession session;
+    private final LinkedHashMap<Long, Long> unsentOriginsByIndex = new LinkedHashMap<>();
     private PeerMessage.Round round;
     private @Nullable Long incarnation;
-    private boolean streaming;
+    private State state = State.HANDSHAKE;
     private long nextIndex;
     private long acknowledgedIndex;
-    private long unacknowledgedBytes;
+    private long queueNanos;
+    private long passEndIndex;
+    private long passEntryCount;
 
-    BackupLink(Replica replica, String name, Term term, boolean newcomer, Runnable progressListener) {
+    BackupLink(Replica replica, PeerGroup peers, String name, Term term, boolean newcomer, Runnable progressListener) {
         this.replica = replica;
+        this.peers = peers;
+        this.name = name;
         this.term = term;
         this.newcomer = newcomer;
         this.progressListener = progressListener;
         round = new PeerMessage.Round(term, 0);
-        liveSession = new PeerSession(replica, name, TrafficClass.LIVE, new LiveHandler());
-        bulkSession = new PeerSession(replica, name, TrafficClass.BULK, new BulkHandler());
+        session = new PeerSession(replica, name, TrafficClass.INGEST, new StreamHandler());
+    }
+
+    boolean isStreaming() {
+        return state != State.HANDSHAKE;
     }
 
     /** Returns whether a process of the backup has promised the term. No other process can acknowledge in it. */
@@ -52,33 +71,34 @@ final class BackupLink {
         return acknowledgedIndex;
     }
 
+    /** Returns the queuing delay of the stream, as of the last acknowledgement. */
+    long getQueueNanos() {
+        return queueNanos;
+    }
+
     /** Replicates the entry that the primary has just appended. */
     void replicate(long index, EncodedEntry entry, long originNanos) {
-        boolean isLive = originNanos != PartitionView.NO_ORIGIN;
-        boolean isBacklog = !isLive && entry.entry() instanceof LogEntry.Segment segment && segment.rowCount() > 0;
-        if (streaming
-                && nextIndex == index
-                && !isBacklog
-                && unacknowledgedBytes < MAX_UNACKNOWLEDGED_LIVE_BYTES
-                && liveSession.isWritable()) {
-            sendNextEntry(liveSession, entry, originNanos);
-            return;
+        if (isStreaming() && nextIndex == index && session.isWritable()) {
+            session.send(new PeerMessage.Append(round, nextIndex++, originNanos, entry));
+        } else if (state == State.CURRENT && originNanos != PartitionView.NO_ORIGIN) {
+            unsentOriginsByIndex.put(index, originNanos);
+            if (unsentOriginsByIndex.size() > MAX_UNSENT_ORIGIN_COUNT) {
+                unsentOriginsByIndex.pollFirstEntry();
+            }
         }
-        if (isLive && liveSession.isWritable()) {
-            liveSession.send(new PeerMessage.Offer(originNanos, entry));
+        if (state != State.CURRENT && originNanos != PartitionView.NO_ORIGIN) {
+            peers.sendOffer(name, new PeerMessage.Offer(originNanos, entry));
         }
-        sendBacklog();
     }
 
     void announceCommit() {
-        if (streaming) {
-            liveSession.send(new PeerMessage.Commit(round, getCommitIndex()));
+        if (isStreaming()) {
+            session.send(new PeerMessage.Commit(round, getCommitIndex()));
         }
     }
 
     void close() {
-        liveSession.close();
-        bulkSession.close();
+        session.close();
     }
 
     private long getCommitIndex() {
@@ -87,11 +107,10 @@ final class BackupLink {
 
     private void startRound() {
         round = new PeerMessage.Round(term, round.number() + 1);
-        streaming = false;
+        state = State.HANDSHAKE;
         acknowledgedIndex = 0;
-        unacknowledgedBytes = 0;
-        unacknowledgedSizes.clear();
-        liveSession.send(new PeerMessage.Lead(
+        unsentOriginsByIndex.clear();
+        session.send(new PeerMessage.Lead(
                 round,
                 replica.store.getLogged().getOutline(),
                 getCommitIndex(),
@@ -108,46 +127,56 @@ final class BackupLink {
         }
         incarnation = follow.incarnation();
         if (follow.lastIndex() < getCommitIndex()) {
-            liveSession.send(
+            session.send(
                     new PeerMessage.Install(round, replica.store.getCommitted().encode()));
             return;
         }
-        streaming = true;
+        state = State.CATCHING_UP;
         nextIndex = follow.lastIndex() + 1;
+        passEntryCount = Long.MAX_VALUE;
+        startCatchUpPass(follow.lastIndex());
         announceCommit();
-        sendBacklog();
+        sendLoggedEntries();
         progressListener.run();
     }
 
     private void handleAcknowledge(long index) {
         acknowledgedIndex = index;
-        while (nextIndex - unacknowledgedSizes.size() <= index) {
-            unacknowledgedBytes -= unacknowledgedSizes.dequeueInt();
+        if (state == State.CATCHING_UP && index >= passEndIndex) {
+            startCatchUpPass(index);
         }
-        sendBacklog();
         progressListener.run();
     }
 
-    private void sendBacklog() {
+    /** Each pass covers the entries logged during the previous one. The backup is current once passes stop shrinking. */
+    private void startCatchUpPass(long syncedIndex) {
+        passEndIndex = replica.store.getLog().getLastIndex();
+        long entryCount = passEndIndex - syncedIndex;
+        if (entryCount == 0 || entryCount >= passEntryCount) {
+            state = State.CURRENT;
+        }
+        passEntryCount = entryCount;
+    }
+
+    private void sendLoggedEntries() {
         EntryLog log = replica.store.getLog();
-        while (streaming
-                && nextIndex <= log.getLastIndex()
-                && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES
-                && bulkSession.isWritable()) {
-            sendNextEntry(bulkSession, log.readEntry(nextIndex), PartitionView.NO_ORIGIN);
+        while (isStreaming() && nextIndex <= log.getLastIndex() && session.isWritable()) {
+            long originNanos =
+                    Objects.requireNonNullElse(unsentOriginsByIndex.remove(nextIndex), PartitionView.NO_ORIGIN);
+            session.send(new PeerMessage.Append(round, nextIndex, originNanos, log.readEntry(nextIndex)));
+            nextIndex++;
         }
     }
 
-    private void sendNextEntry(PeerSession session, EncodedEntry entry, long originNanos) {
-        session.send(new PeerMessage.Append(round, nextIndex++, originNanos, entry));
-        unacknowledgedSizes.enqueue(entry.bytes().length);
-        unacknowledgedBytes += entry.bytes().length;
-    }
-
-    private final class LiveHandler implements PeerSession.Handler {
+    private final class StreamHandler implements PeerSession.Handler {
         @Override
         public void onOpen() {
             startRound();
+        }
+
+        @Override
+        public void onWritable() {
+            sendLoggedEntries();
         }
 
         @Override
@@ -164,31 +193,10 @@ final class BackupLink {
                 handleFollow(follow);
             } else if (message instanceof PeerMessage.Acknowledge ack
                     && ack.round().equals(round)
-                    && streaming) {
+                    && isStreaming()) {
+                queueNanos = ack.queueNanos();
                 handleAcknowledge(ack.index());
             }
-        }
-    }
-
-    private final class BulkHandler implements PeerSession.Handler {
-        @Override
-        public void onOpen() {
-            sendBacklog();
-        }
-
-        @Override
-        public void onWritable() {
-            sendBacklog();
-        }
-
-        @Override
-        public void onClose() {
-            startRound();
-        }
-
-        @Override
-        public void onMessage(PeerMessage message) {
-            // A backup answers on the LIVE session only.
         }
     }
 }

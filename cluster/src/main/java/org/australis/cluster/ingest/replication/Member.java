@@ -250,7 +250,7 @@ public final class Member {
 
     private void dispatchMessage(Session session, PeerMessage message) {
         switch (message) {
-            case PeerMessage.Heartbeat heartbeat -> peers.handleHeartbeat(session.getPeerName(), heartbeat);
+            case PeerMessage.Heartbeat heartbeat -> peers.handleHeartbeat(session, heartbeat);
             case PeerMessage.Offer offer ->
                 handleOffer(offer.entry(), Replica.toLocalOrigin(session, offer.originNanos()));
             case PeerMessage.Lead lead -> handleLead(session, lead);
@@ -314,7 +314,7 @@ public final class Member {
         }
         promiseTerm(term);
         election.recordPrimaryContact();
-        backup = new Backup(replica, session, lead, commonIndex);
+        backup = new Backup(replica, peers, session, lead, commonIndex);
     }
 
     private boolean hasPrimary() {
@@ -379,7 +379,7 @@ public final class Member {
 
     private void becomePrimary(Term term) {
         try {
-            primary = new Primary(replica, term);
+            primary = new Primary(replica, peers, term);
         } catch (UncheckedIOException exception) {
             LOG.warn("Cannot start term {} of {}: {}", term, getEntry().id(), exception.getMessage());
             endRole();

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.session.Session;
 import org.australis.protocol.session.TrafficClass;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class PeerGroup {
     private static final class Peer {
         private final PeerSession session;
         private long lastHeardNanos;
+        private @Nullable Session inboundSession;
         private PeerMessage.@Nullable Heartbeat lastHeartbeat;
 
         Peer(PeerSession session, long now) {
@@ -63,6 +65,12 @@ final class PeerGroup {
     long getSilenceNanos(String name) {
         Peer peer = peers.get(name);
         return peer == null ? 0 : replica.endpoint.monotonicNanos() - peer.lastHeardNanos;
+    }
+
+    /** Returns {@link Session#getFrameAgeNanos} of the connection that brings a member's heartbeats. */
+    long getFrameAgeNanos(String name) {
+        Peer peer = peers.get(name);
+        return peer == null || peer.inboundSession == null ? Long.MAX_VALUE : peer.inboundSession.getFrameAgeNanos();
     }
 
     /** Returns the longer silence of the two directions. In a one-way split, a member is heard but does not hear. */
@@ -130,10 +138,12 @@ final class PeerGroup {
         replica.store.getView().recordSourceActivity(streams);
     }
 
-    void handleHeartbeat(String name, PeerMessage.Heartbeat heartbeat) {
+    void handleHeartbeat(Session session, PeerMessage.Heartbeat heartbeat) {
+        String name = session.getPeerName();
         Peer peer = peers.get(name);
         if (peer != null) {
             peer.lastHeartbeat = heartbeat;
+            peer.inboundSession = session;
             clocks.recordClock(name, heartbeat.wallNanos());
         }
         replica.store.getView().recordSourceActivity(heartbeat.activeStreams());
@@ -144,10 +154,13 @@ final class PeerGroup {
 
     /** Sends an offer to each member that has credit. A member that misses it gets the segment through the log. */
     void broadcastOffer(PeerMessage.Offer offer) {
-        for (Peer peer : peers.values()) {
-            if (peer.session.isWritable()) {
-                peer.session.send(offer);
-            }
+        peers.keySet().forEach(name -> sendOffer(name, offer));
+    }
+
+    void sendOffer(String name, PeerMessage.Offer offer) {
+        Peer peer = peers.get(name);
+        if (peer != null && peer.session.isWritable()) {
+            peer.session.send(offer);
         }
     }
 

@@ -76,7 +76,7 @@ sealed interface PeerMessage {
                         reader.readVarLong(),
                         reader.readLong(),
                         EncodedEntry.decode(reader.readBytes()));
-            case ACKNOWLEDGE -> new Acknowledge(Round.read(reader), reader.readVarLong());
+            case ACKNOWLEDGE -> new Acknowledge(Round.read(reader), reader.readVarLong(), reader.readVarLong());
             case COMMIT -> new Commit(Round.read(reader), reader.readVarLong());
             case FETCH_HISTORY -> new FetchHistory(reader.readVarLong(), LogPosition.read(reader));
             case HISTORY_START -> new HistoryStart(reader.readVarLong(), reader.readLong());
@@ -180,7 +180,7 @@ sealed interface PeerMessage {
         }
     }
 
-    /** One entry. Entries may overtake each other, since they travel on two connections. */
+    /** The next entry of the log. */
     record Append(Round round, long index, long originNanos, EncodedEntry entry) implements PeerMessage {
         @Override
         public void write(WireWriter writer) {
@@ -191,12 +191,17 @@ sealed interface PeerMessage {
         }
     }
 
-    /** The backup has synced the entries up to {@code index}. */
-    record Acknowledge(Round round, long index) implements PeerMessage {
+    /**
+     * The backup has synced the entries up to {@code index}.
+     *
+     * @param queueNanos by how much the primary's heartbeats had overtaken the last entry that arrived
+     */
+    record Acknowledge(Round round, long index, long queueNanos) implements PeerMessage {
         @Override
         public void write(WireWriter writer) {
             round.writeHeader(writer, Type.ACKNOWLEDGE);
             writer.writeVarLong(index);
+            writer.writeVarLong(queueNanos);
         }
     }
 

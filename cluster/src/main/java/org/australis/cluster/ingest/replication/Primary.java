@@ -35,7 +35,7 @@ public final class Primary {
     private boolean closed;
 
     /** Starts a term whose promise is durable. The log must hold every committed entry. */
-    Primary(Replica replica, Term term) {
+    Primary(Replica replica, PeerGroup peers, Term term) {
         this.replica = replica;
         this.term = term;
         boolean firstTermOfEpoch =
@@ -47,7 +47,7 @@ public final class Primary {
                 boolean newcomer = firstTermOfEpoch
                         && !predecessors.isEmpty()
                         && !predecessors.getLast().members().contains(member);
-                backups.add(new BackupLink(replica, member, term, newcomer, commitTask));
+                backups.add(new BackupLink(replica, peers, member, term, newcomer, commitTask));
             }
         }
     }
@@ -82,6 +82,16 @@ public final class Primary {
             commitWaiters.add(new CommitWaiter(index, new CompletableFuture<>()));
         }
         return commitWaiters.getLast().future();
+    }
+
+    /** Returns whether every backup receives the log. Otherwise nothing commits, as in a split. */
+    public boolean isReplicating() {
+        return backups.stream().allMatch(BackupLink::isStreaming);
+    }
+
+    /** Returns the longest queuing delay of a backup's stream. A slow disk or a busy node does not add to it. */
+    public long getQueueNanos() {
+        return backups.stream().mapToLong(BackupLink::getQueueNanos).max().orElse(0);
     }
 
     /** Returns whether an entry of this term is committed. */

@@ -1,0 +1,72 @@
+# Ingest commits run in the foreground, on one stream
+
+## Problem
+
+[Backlog ran on spare capacity](backlog-priority.md), and so did every commit behind it: a source's backlog, and each log entry
+after it, travelled on `BULK`. A saturated loop gave those frames a fifth of its time at most, while late commits kept it saturated.
+Lateness also added transmissions. With 4 MiB unacknowledged, a backup got each live entry twice and wrote it twice. A receipt that
+was 150 ms late made the source and both backups send copies.
+
+## Changes
+
+Each has its own test in `IngestCommitPathTest`, in simulated time at 1 MB/s. A segment needs 3 transmissions.
+
+| Change | Test | Before | After |
+|---|---|---|---|
+| Replication and a source's backlog use the foreground class `INGEST`. | `commitsABacklogWhileBackgroundTasksStarve` | No commit in 30 s | Under 5 s |
+| One ordered stream, limited by connection credit and not by acknowledgements. The second session and the reorder buffer are gone. | `stalledSyncsDelayNoLiveRowsAndAddNoTransmissions` | 4.4 transmissions | Under 3.3 |
+| A source hedges when receipts stop, or when the primary's link is slower than another member's. | `lateReceiptsAddNoTransmissions` | 8.5 transmissions | Under 3.3 |
+| The primary admits backlog as commits return credit (`BacklogQueue`, `CommitWindow`). | `logsABoundedBacklogWhileNothingCommits` | All of it was logged | The window and 4 MiB |
+| Throughput must not fall. | `commitsTheBacklogOfAMinuteAtLinkSpeed`: 58 MB after a split, and from a source | 0.8 s and 3.7 s | 0.7 s and 3.9 s |
+
+Of the last two figures, 3 s are the delay after a long outage; the rest of the difference is the window's slow start. Entries, terms
+and the commit rule are unchanged, so the [model](ingest-model.md) is too.
+
+## The window
+
+A live entry waits behind the backlog in its stream, so the window must be short in *time*.
+
+| Option | Verdict |
+|---|---|
+| A fixed 4 MiB | 33 ms at 1 Gbit/s, but 3 s at 10 Mbit/s. Not built. |
+| Follow the commit latency, as LEDBAT follows the round trip | Built first. On a busy node the latency is mostly noise, and shrinking the window for it is the same inversion again. Replaced. |
+| Follow how far heartbeats on `LIVE` overtake the stream, measured at the backup | Chosen. Both connections share the two loops, and the disk has no part. |
+
+The target of 50 ms, plus up to one heartbeat period, keeps a live row within the 300 ms that the failover tests require. The minimum
+of 8 KiB takes 40 ms at 200 kB/s. The maximum of 32 MiB is the former limit of a backup link. `INGEST` frames have 16 KiB, so that
+one frame on a slow link does not look like a stall.
+
+## Real processes
+
+Sky Watch with 4 regions of 3 nodes on 4 cores at 70,000 rows/s, about 70% utilization, one 8-core machine per run. Unacknowledged
+segments 70 s after a trigger of 30 s, which left about 13,000:
+
+| Trigger | Before | After |
+|---|---|---|
+| All nodes paused | 16,769; 5,414 at an earlier commit | 4,870 and 5,215 |
+| All nodes on one core | 15,477 and 18,158 | 3,289 and 9,792 |
+
+None of these runs became stable in that time. After a region split of 45 s, the backlog was acknowledged by the sample at 5 s instead
+of 10 s, with 39 late rows instead of 939 (one run each, with the first window).
+
+## Wrong guesses
+
+- **Foreground priority would be enough.** A saturated loop polled its sockets as rarely as 7 times in 5 s, and read 256 KiB per
+  connection and poll: less than the live input. An `INGEST` connection between nodes now reads its whole credit in one poll. This
+  was measured only together with the new window.
+- **The 3 s delay of a source's backlog after a long outage could go.** Without it, two `uplink` runs of 25 s had 1,791 and 151,612
+  late rows, because the backlog competes with scans that start cold. With it, three runs had 0, 0 and 168; five runs before the
+  change had 0 four times, and 1,320. It stays until scans no longer start on demand.
+- **Receipts that keep arriving need no hedge.** A primary behind a link with 1.5 s of delay then made rows late
+  (`slowIngestMemberIsNotReadWhileAnotherIsCurrent`). Hence the comparison of transit times.
+
+## Still open
+
+- Under saturation, elections and set changes still start because heartbeats are late, and new connections take many seconds to open.
+  The partitions that still did not commit in the logs that were read were in such handshakes.
+- A backup that catches up gets live entries twice, since otherwise they would wait for the whole outage. A real failure of the
+  primary still causes up to 9 transmissions.
+- The partitions of two nodes share one `INGEST` connection, so one's catch-up can queue 4 MiB in front of another's live entries.
+- Ingest shares its event loop and its four fsync threads with queries.
+- In soak seed 205, revisions fill a subscriber's 8 KB of credit, and a skipped live segment arrives 10 s late. The seed passed
+  before this change, with the same burst of revisions at another subscriber.
