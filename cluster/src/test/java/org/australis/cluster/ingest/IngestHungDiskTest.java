@@ -68,9 +68,10 @@ class IngestHungDiskTest {
         site.finishAndVerify();
     }
 
-    @Test
-    void replacesAHungMemberWhileTheOthersAreSlow() {
-        IngestCluster cluster = new IngestCluster(6);
+    @ParameterizedTest
+    @ValueSource(longs = {1, 6, 7, 14, 16})
+    void replacesAHungMemberWhileTheOthersAreSlow(long seed) {
+        IngestCluster cluster = new IngestCluster(seed);
         TestSite site = cluster.startSite();
         SimulatedProcess victim = cluster.getMember(1);
 
