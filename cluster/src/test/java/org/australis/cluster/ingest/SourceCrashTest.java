@@ -118,7 +118,7 @@ class SourceCrashTest {
         cluster.world.runFor(SECOND);
         assertThat(sender.getUnacknowledgedBytes()).isZero();
         assertThat(machine.getDisk().listFiles())
-                .filteredOn(path -> !path.endsWith(".damaged"))
+                .filteredOn(path -> !path.endsWith(".damaged") && !path.contains("/synced-"))
                 .hasSize(1);
         assertThat(TestSite.formatRows(
                         cluster.findView(cluster.getMember(2).getName()).read(BEGINNING, END)))

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.storage.SyncedRange;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +52,20 @@ final class ChunkDirectory {
         return chunks;
     }
 
+    /** Opens the synced range. If it is after {@code lastChunkStart}, the copy is unrepaired and the range is reset. */
+    SyncedRange openSyncedRange(String rangeDirectory, long lastChunkStart) {
+        SyncedRange range = new SyncedRange(storage, rangeDirectory);
+        if (range.getLast() <= lastChunkStart) {
+            return range;
+        }
+        UnrepairedFiles.addFile(
+                storage,
+                range.getPath(),
+                AustralisException.corrupt(getChunkPath(range.getLast())
+                        + " had been synced, but it or an earlier chunk is missing or damaged"));
+        return new SyncedRange(storage, rangeDirectory);
+    }
+
     /** Deletes a chunk whose content would do no harm if a power loss brought it back. */
     void deleteChunk(Chunk chunk) {
         chunk.unload();
@@ -73,7 +88,8 @@ final class ChunkDirectory {
      */
     private Optional<Chunk> salvageChunk(String chunkPath, AustralisException cause, boolean isCheckpointed) {
         if (RecordFile.isNeverSynced(storage, chunkPath)) {
-            // A power loss has interrupted the creation or the erasure of the chunk.
+            // A power loss has interrupted the creation or the erasure of the chunk, or the synced range shows the
+            // loss.
             storage.delete(chunkPath);
             return Optional.empty();
         }

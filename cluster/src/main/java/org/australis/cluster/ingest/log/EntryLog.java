@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.log;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
@@ -13,15 +14,22 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.storage.SyncedRange;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Entries by index, in chunk files. The entries from {@link #getContiguousStart} on have no gap. Older ones may be
  * missing, because they are trimmed or because the member joined later. Memory holds one summary per chunk and the
  * indexes of a few chunks.
+ *
+ * <p>A {@link SyncedRange} names the chunk of the last synced entry. Neither trimming nor truncation removes that chunk's
+ * entries before the range has moved, so a recovered log that ends before it has lost a file.
  */
 public final class EntryLog {
+    private static final Logger LOG = LoggerFactory.getLogger(EntryLog.class);
     private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
     private static final int MAX_LOADED_CHUNK_COUNT = 16;
     /** An entry's stream set has a bit for each stream before its last, so an index may take up to 32 MiB. */
@@ -37,10 +45,12 @@ public final class EntryLog {
     private final ChunkDirectory directory;
     private final long maxChunkBytes;
     private final GroupSync groupSync;
+    private final @Nullable SyncedRange syncedRange;
     private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
     private final LinkedHashSet<Chunk> loadedChunks = new LinkedHashSet<>();
     private Chunk activeChunk;
     private Chunk contiguousChunk;
+    private long nextScrubIndex;
 
     /**
      * Opens or creates a log. Call {@link #sync} and wait for it before appending.
@@ -48,13 +58,19 @@ public final class EntryLog {
      * @param checkpointIndex the log continues after this index if its files end earlier; entries after a later gap are
      *     erased
      * @param checkpointRowsEnd a time after every row up to {@code checkpointIndex}
+     * @param rangeDirectory the directory of the synced range, or null if the log is deleted at each start
      */
     public EntryLog(
-            Environment environment, String path, long maxChunkBytes, long checkpointIndex, long checkpointRowsEnd) {
+            Environment environment,
+            String path,
+            long maxChunkBytes,
+            long checkpointIndex,
+            long checkpointRowsEnd,
+            @Nullable String rangeDirectory) {
         this.storage = environment.storage();
         this.directory = new ChunkDirectory(storage, path);
         this.maxChunkBytes = maxChunkBytes;
-        groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk);
+        groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk, this::raiseSyncedRange);
         long nextIndex = checkpointIndex + 1;
         for (Chunk chunk : directory.openChunks(checkpointIndex)) {
             if (chunk.getFirstIndex() > nextIndex || chunk.getEndIndex() == chunk.getFirstIndex()) {
@@ -64,6 +80,9 @@ public final class EntryLog {
                 nextIndex = Math.max(nextIndex, chunk.getEndIndex());
             }
         }
+        syncedRange = rangeDirectory == null
+                ? null
+                : directory.openSyncedRange(rangeDirectory, chunks.isEmpty() ? 0 : chunks.lastKey());
         Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
         if (lastChunk != null && lastChunk.getEndIndex() == nextIndex) {
             activeChunk = lastChunk;
@@ -143,6 +162,10 @@ public final class EntryLog {
 
     /** Removes the entries after {@code index}. Call {@link #sync} and wait for it before appending. */
     public void truncateAfter(long index) {
+        if (syncedRange != null && index < syncedRange.getLast()) {
+            long chunkStart = findChunkStart(index);
+            syncedRange.update(chunkStart, chunkStart, groupSync.trackSync());
+        }
         while (activeChunk.getFirstIndex() > index + 1) {
             eraseActiveChunk();
             activeChunk = chunks.lastEntry().getValue();
@@ -171,6 +194,30 @@ public final class EntryLog {
         storage.rename(source.getPath(), path, callback);
         chunks.put(source.getFirstIndex(), Chunk.open(storage, path, Long.MAX_VALUE));
         updateBounds();
+    }
+
+    /** Verifies the next entries of one sealed chunk, until {@code maxBytes} are read. Successive calls cycle through all. */
+    public void scrubNextEntries(long maxBytes) {
+        long chunkStart = findChunkStart(nextScrubIndex);
+        Chunk chunk = Objects.requireNonNullElse(
+                        chunks.ceilingEntry(chunkStart == 0 ? nextScrubIndex : chunkStart), chunks.lastEntry())
+                .getValue();
+        if (chunk.equals(activeChunk)) {
+            nextScrubIndex = 0;
+            return;
+        }
+        long index = Math.max(nextScrubIndex, chunk.getFirstIndex());
+        nextScrubIndex = chunk.getEndIndex();
+        if (chunk.getDamage() == null) {
+            try {
+                for (long readBytes = 0; index < chunk.getEndIndex() && readBytes < maxBytes; index++) {
+                    readBytes += readEntry(index).bytes().length;
+                }
+                nextScrubIndex = index;
+            } catch (AustralisException | UncheckedIOException exception) {
+                LOG.error("The scrub cannot read entry {} of {}: {}", index, chunk.getPath(), exception.getMessage());
+            }
+        }
     }
 
     /** Turns each chunk up to {@code maxIndex} in which a read has found damage into a gap, so that it is copied again. */
@@ -212,6 +259,7 @@ public final class EntryLog {
     public long findTrimEndIndex(long maxIndex, long time) {
         for (Chunk chunk : chunks.headMap(chunks.lastKey()).values()) {
             if (chunk.getEndIndex() > maxIndex + 1
+                    || (syncedRange != null && chunk.getFirstIndex() >= syncedRange.getLast())
                     || Objects.requireNonNull(chunk.getSummary()).getRowsEnd() > time) {
                 return chunk.getFirstIndex();
             }
@@ -331,9 +379,38 @@ public final class EntryLog {
     }
 
     private void eraseActiveChunk() {
-        chunks.remove(activeChunk.getFirstIndex());
-        loadedChunks.remove(activeChunk);
-        directory.eraseChunk(activeChunk, groupSync.trackSync());
+        Chunk chunk = activeChunk;
+        chunks.remove(chunk.getFirstIndex());
+        loadedChunks.remove(chunk);
+        chunk.unload();
+        Runnable callback = groupSync.trackSync();
+        runWhenRangeIsDurable(() -> {
+            if (chunks.containsKey(chunk.getFirstIndex())) {
+                // A new chunk has replaced the file.
+                callback.run();
+            } else {
+                directory.eraseChunk(chunk, callback);
+            }
+        });
+    }
+
+    private void runWhenRangeIsDurable(Runnable action) {
+        if (syncedRange == null) {
+            action.run();
+            return;
+        }
+        syncedRange.runWhenDurable(() -> {
+            if (!groupSync.isClosed()) {
+                action.run();
+            }
+        });
+    }
+
+    private void raiseSyncedRange(long syncedIndex) {
+        long chunkStart = findChunkStart(syncedIndex);
+        if (syncedRange != null && chunkStart > syncedRange.getLast()) {
+            syncedRange.update(chunkStart, chunkStart, groupSync.trackSync());
+        }
     }
 
     /** Returns the chunk that holds {@code index}, and marks it as the most recently used. */
@@ -357,7 +434,9 @@ public final class EntryLog {
     }
 
     private void syncActiveChunk() {
-        loadChunk(activeChunk.getFirstIndex()).sync(groupSync.trackSync());
+        Runnable callback = groupSync.trackSync();
+        // The sync completes a truncation.
+        runWhenRangeIsDurable(() -> loadChunk(activeChunk.getFirstIndex()).sync(callback));
     }
 
     private void updateBounds() {

@@ -3,12 +3,14 @@ package org.australis.cluster.ingest.log;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.australis.core.io.Scheduler;
 
 /** Group commit: one round of syncs at a time serves all requests that were made before it began. */
 final class GroupSync {
     private final Scheduler scheduler;
     private final Runnable roundStarter;
+    private final LongConsumer roundFinisher;
     private Set<Runnable> waitingCallbacks = new LinkedHashSet<>();
     private List<Runnable> roundCallbacks = List.of();
     private boolean roundScheduled;
@@ -18,10 +20,13 @@ final class GroupSync {
     private long syncedIndex;
     private boolean closed;
 
-    /** {@code roundStarter} syncs the file that is being appended to, with a callback from {@link #trackSync}. */
-    GroupSync(Scheduler scheduler, Runnable roundStarter) {
+    /** {@code roundStarter} syncs the file that is being appended to, with a callback from {@link #trackSync}.
+     * {@code roundFinisher} receives the last durable index before a round ends, and again after any sync that it starts.
+     */
+    GroupSync(Scheduler scheduler, Runnable roundStarter, LongConsumer roundFinisher) {
         this.scheduler = scheduler;
         this.roundStarter = roundStarter;
+        this.roundFinisher = roundFinisher;
     }
 
     long getSyncedIndex() {
@@ -47,6 +52,10 @@ final class GroupSync {
         scheduleRound();
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     void close() {
         closed = true;
     }
@@ -70,6 +79,10 @@ final class GroupSync {
 
     private void finishSync() {
         if (--outstandingCount == 0 && !closed && !roundCallbacks.isEmpty()) {
+            roundFinisher.accept(roundIndex);
+            if (outstandingCount > 0) {
+                return;
+            }
             List<Runnable> callbacks = roundCallbacks;
             roundCallbacks = List.of();
             syncedIndex = roundIndex;

@@ -58,7 +58,8 @@ public final class PartitionStore {
                 checkpointFile, damage -> UnrepairedFiles.addFile(environment.storage(), checkpointPath, damage));
         committed = checkpoint == null ? new PartitionState() : PartitionState.decode(checkpoint);
         checkpointIndex = committed.getLastIndex();
-        log = new EntryLog(environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd());
+        log = new EntryLog(
+                environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd(), directory);
         rows = new RowLog(environment.clock(), log);
         trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
         offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);

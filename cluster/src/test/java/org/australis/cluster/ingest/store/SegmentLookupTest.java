@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class SegmentLookupTest {
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final EntryLog log =
-            new EntryLog(world.addProcess("node", "region").start(), "log", 16 << 10, 0, Timestamps.BEGINNING);
+            new EntryLog(world.addProcess("node", "region").start(), "log", 16 << 10, 0, Timestamps.BEGINNING, null);
 
     @Test
     void aLookupVisitsOnlyTheSegmentsOfItsStreamsInLoadedAndUnloadedChunks() {
