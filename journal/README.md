@@ -42,6 +42,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [interval-join](interval-join.md) | Interval join |
 | [kafka](kafka.md) | Kafka |
 | [live-input](live-input.md) | Live input |
+| [lost-files](lost-files.md) | A lost Raft log, chunk or spool file |
 | [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
 | [memory-quotas](memory-quotas.md) | Memory quotas |
 | [mergeable-aggregates](mergeable-aggregates.md) | Variances, ARG_MAX and ARRAY_AGG that do not depend on order |

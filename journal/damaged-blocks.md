@@ -25,7 +25,21 @@ that copies a peer skips the peer's damaged span, or it would never finish.
 
 The scrub reads four blocks a second per node, not per replica, because each read can block the loop on a slow disk.
 
-## Not done
+## A span that no replica has
 
-A span that no replica has is not recomputed, even if its input is retained. With `replicas = 1`, the earlier code
-recomputed everything in that case, and lost everything otherwise. Now one block is lost in both.
+The first design made it an error for good. With `replicas = 1` and retained input, that was a regression: the release
+recomputed the record. All four cases of `RecomputedRecordTest` failed on that design.
+
+| Option | Verdict |
+|---|---|
+| Report `STATE_LOST`, as for an erased replica | That stops the replica, so one old block whose input is trimmed would stop a healthy query. |
+| A version for the lost span alone | It would keep the rest of the record, but versions form a chain and one cannot resume after another. |
+| **A new version from the start of the span** | Chosen (`RecordRecomputer`). The replica's node checks the trim limit and commits the version in one transaction, or changes nothing. |
+
+Readers wait while the recomputation is possible, and get the error otherwise. The scrub triggers it too, since the input may be
+trimmed by the time of the first read. The cost is that of the release: everything after the block is computed again.
+
+## Ingest logs
+
+Each copy verifies one block's worth of entries in its maintenance step, and the existing repair copies the chunk. In
+`IngestScrubTest`, a damaged chunk had stayed unnoticed for the 30 s of the test. The rate is far below that of a busy partition.

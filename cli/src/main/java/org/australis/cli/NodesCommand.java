@@ -86,7 +86,8 @@ final class NodesCommand {
     @Command(
             name = "force-vote",
             description = "Make a rebooted catalog voter vote without hearing from the silent voters."
-                    + " This can lose catalog changes if its disk is a restored backup.")
+                    + " This can lose catalog changes if its disk is a restored backup."
+                    + " If no voter has an intact log, restore the catalog from NODE's copy.")
     void forceVote(@Mixin ClientOptions cluster, @Parameters(paramLabel = "NODE") String name) {
         try (AustralisClient client = cluster.connect("client")) {
             String remainingWait = client.forceVote(name);

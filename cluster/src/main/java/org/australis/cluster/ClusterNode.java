@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.australis.cluster.admin.AdminService;
 import org.australis.cluster.admin.QueryRecoverer;
+import org.australis.cluster.admin.RecordRecomputer;
 import org.australis.cluster.admin.StatusService;
 import org.australis.cluster.admin.VersionCleaner;
 import org.australis.cluster.catalog.Catalog;
@@ -51,13 +52,15 @@ public final class ClusterNode {
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.ingest = new IngestService(endpoint, catalog, topology);
-        this.fragments = new FragmentHost(endpoint, catalog, ingest);
+        this.fragments = new FragmentHost(
+                endpoint, catalog, ingest, new RecordRecomputer(endpoint.scheduler(), catalog)::requestRecomputation);
     }
 
     /** Recovers the rest of the node's state and starts serving. Call it once. */
     public void start() {
-        CatalogVoter voter =
-                endpoint.config().catalogVoters().contains(endpoint.name()) ? new CatalogVoter(endpoint) : null;
+        CatalogVoter voter = endpoint.config().catalogVoters().contains(endpoint.name())
+                ? new CatalogVoter(endpoint, catalog)
+                : null;
         if (voter != null) {
             voter.start();
         }

@@ -110,7 +110,17 @@ public final class QueryRecoverer {
                     entry.withCause(FailureEntry.Cause.STATE_UNRECOVERABLE, reason)));
             return;
         }
-        QueryEntry candidate = new QueryEntry(
+        long boundary = VersionPlanner.putVersions(
+                draft, version.markDropped(), createSuccessor(draft, version, earliestStart), recordEnd);
+        LOG.warn(
+                "Recomputing query {} from {}, after the loss of a stage's state",
+                version.name(),
+                Timestamps.format(boundary));
+    }
+
+    /** Returns a candidate for {@link VersionPlanner#putVersions} with the plan and placement of {@code version}. */
+    static QueryEntry createSuccessor(CatalogDraft draft, QueryEntry version, long earliestStart) {
+        return new QueryEntry(
                 draft.allocateQueryId(),
                 version.name(),
                 version.sql(),
@@ -122,11 +132,6 @@ public final class QueryRecoverer {
                 false,
                 version.scans(),
                 removeAddedReplicas(draft.getSnapshot(), version).stages());
-        long boundary = VersionPlanner.putVersions(draft, version.markDropped(), candidate, recordEnd);
-        LOG.warn(
-                "Recomputing query {} from {}, after the loss of a stage's state",
-                version.name(),
-                Timestamps.format(boundary));
     }
 
     /** Returns the version without the extra replicas of its unfinished replacements. */

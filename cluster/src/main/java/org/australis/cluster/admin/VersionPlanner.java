@@ -21,24 +21,15 @@ final class VersionPlanner {
      * Ends {@code oldVersion} in the draft, and continues it with the plan and placement of {@code candidate}.
      *
      * @param candidate its start is the earliest that the retained input and the statement allow
-     * @param minBoundary the old version has no stable output after it
+     * @param minBoundary the old version has no stable output after it, or the new version has the same
      * @return the boundary
      */
     static long putVersions(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long minBoundary) {
         QueryPlan plan = candidate.plan();
         long lookback = computeLookback(plan);
-        long start = Math.max(oldVersion.start(), candidate.start());
-        long boundary = Math.max(minBoundary, start);
-        long inputFrom = Timestamps.BEGINNING;
-        if (lookback != Timestamps.END) {
-            if (start > oldVersion.start()) {
-                // The old version continues until every open window lies within the input that the new one can read.
-                boundary =
-                        Math.max(boundary, Timestamps.add(Timestamps.subtract(start, plan.startLookback()), lookback));
-                start = oldVersion.start();
-            }
-            inputFrom = Timestamps.subtract(boundary, lookback);
-        }
+        long boundary = Math.max(minBoundary, computeEarliestBoundary(oldVersion, plan, candidate.start()));
+        long start = lookback == Timestamps.END ? Math.max(oldVersion.start(), candidate.start()) : oldVersion.start();
+        long inputFrom = lookback == Timestamps.END ? Timestamps.BEGINNING : Timestamps.subtract(boundary, lookback);
         draft.putEntry(
                 QueryIdentityEntry.KIND,
                 oldVersion.name(),
@@ -63,6 +54,17 @@ final class VersionPlanner {
                         new VersionSpan(replaced.name(), inputFrom, boundary, Timestamps.END)));
         renameReferences(draft, replaced);
         return boundary;
+    }
+
+    /** Returns the earliest time at which {@code plan} can take over if its input allows {@code earliestStart}. */
+    static long computeEarliestBoundary(QueryEntry oldVersion, QueryPlan plan, long earliestStart) {
+        if (earliestStart <= oldVersion.start() || hasUnboundedLookback(plan)) {
+            return Math.max(oldVersion.start(), earliestStart);
+        }
+        // The old version continues until every open window lies within the input that the new one can read.
+        return Math.max(
+                earliestStart,
+                Timestamps.add(Timestamps.subtract(earliestStart, plan.startLookback()), computeLookback(plan)));
     }
 
     static boolean hasUnboundedLookback(QueryPlan plan) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
@@ -62,6 +63,14 @@ public final class CompactingLog {
             }
         }
         return List.of();
+    }
+
+    /** Returns the damage that {@link #recover} has found and no durable base record has replaced, or empty. */
+    public String describeDamage() {
+        return damageByName.values().stream()
+                .map(AustralisException::getMessage)
+                .sorted()
+                .collect(Collectors.joining("; "));
     }
 
     /** Returns the format version of the current file. */

@@ -74,6 +74,11 @@ public final class ReplicatedCatalog implements Catalog {
         listeners.add(listener);
     }
 
+    /** Returns the identifier of the catalog that the node's copy belongs to, or 0 if the copy is empty. */
+    public long getCatalogId() {
+        return copy.getCatalogId();
+    }
+
     /** Returns whether a watched node knows a leader. It lags a fault by up to 3 s. */
     public boolean isAvailable() {
         return !watches.listLeaders().isEmpty();

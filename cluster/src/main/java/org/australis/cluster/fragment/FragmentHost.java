@@ -45,6 +45,7 @@ public final class FragmentHost {
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final IngestFloors ingestFloors;
     private final FailureRecorder failures;
+    private final LostRecordHandler lostRecordHandler;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
     private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
@@ -54,8 +55,10 @@ public final class FragmentHost {
     private boolean isPolling;
     private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
-    public FragmentHost(Endpoint endpoint, Catalog catalog, LocalPartitions partitions) {
+    public FragmentHost(
+            Endpoint endpoint, Catalog catalog, LocalPartitions partitions, LostRecordHandler lostRecordHandler) {
         this.endpoint = endpoint;
+        this.lostRecordHandler = lostRecordHandler;
         this.catalog = catalog;
         failures = new FailureRecorder(endpoint.name(), catalog);
         redoExchange = new RedoExchange(endpoint, replicas);
@@ -218,6 +221,7 @@ public final class FragmentHost {
                         endpoint,
                         resources,
                         failures,
+                        lostRecordHandler,
                         consumerCheckpoints,
                         Objects.requireNonNull(queries.get(id.queryId())),
                         id);

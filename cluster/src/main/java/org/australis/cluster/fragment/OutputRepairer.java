@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fetches the damaged spans of a replica's outputs from its peers, one at a time and from each peer in turn. A span is
- * <em>lost</em> once every peer has answered that its own copy is damaged or trimmed. Silence never counts as that answer.
+ * <em>lost</em> once every peer has answered that its own copy is damaged or trimmed, unless it is recomputed.
+ * Silence never counts as that answer.
  */
 final class OutputRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(OutputRepairer.class);
@@ -38,17 +40,25 @@ final class OutputRepairer {
     private final FragmentId id;
     private final List<Feed> outputs;
     private final Supplier<List<String>> peerSupplier;
+    private final LongPredicate recomputer;
     private final Map<PeerOutput, SpanSet> refusedSpans = new HashMap<>();
     private @Nullable Fetch fetch;
     private int attemptCount;
     private int scrubCount;
     private long nextAttemptNanos;
 
-    OutputRepairer(Endpoint endpoint, FragmentId id, List<Feed> outputs, Supplier<List<String>> peerSupplier) {
+    /** {@code recomputer} requests the recomputation of the output from a time, and returns whether that is possible. */
+    OutputRepairer(
+            Endpoint endpoint,
+            FragmentId id,
+            List<Feed> outputs,
+            Supplier<List<String>> peerSupplier,
+            LongPredicate recomputer) {
         this.endpoint = endpoint;
         this.id = id;
         this.outputs = outputs;
         this.peerSupplier = peerSupplier;
+        this.recomputer = recomputer;
     }
 
     /** Abandons a fetch that cannot connect, and starts one that is due. */
@@ -69,8 +79,12 @@ final class OutputRepairer {
         outputs.get(Math.floorMod(scrubCount++, outputs.size())).scrubNextBlocks();
     }
 
-    /** Returns whether no peer has the damaged span of {@code output} that begins at {@code time}. */
+    /** Returns whether no peer has the damaged span of {@code output} at {@code time}, and it cannot be recomputed. */
     boolean isLost(int output, long time) {
+        return isRefusedByAllPeers(output, time) && !recomputer.test(time);
+    }
+
+    private boolean isRefusedByAllPeers(int output, long time) {
         return peerSupplier.get().stream()
                 .allMatch(peer -> getRefusedSpans(peer, output).contains(time, time + 1));
     }
@@ -87,6 +101,9 @@ final class OutputRepairer {
         List<Candidate> candidates = new ArrayList<>();
         for (int output = 0; output < outputs.size(); output++) {
             for (Span damage : outputs.get(output).findDamagedSpans(Timestamps.BEGINNING, Timestamps.END)) {
+                if (isRefusedByAllPeers(output, damage.from()) && recomputer.test(damage.from())) {
+                    continue;
+                }
                 for (String peer : peerSupplier.get()) {
                     for (Span span : getRefusedSpans(peer, output).findGaps(damage.from(), damage.to())) {
                         candidates.add(new Candidate(peer, output, span));

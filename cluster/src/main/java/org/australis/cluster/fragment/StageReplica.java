@@ -79,6 +79,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             Endpoint endpoint,
             StepResources resources,
             FailureRecorder failures,
+            LostRecordHandler lostRecordHandler,
             ConsumerCheckpoints consumerCheckpoints,
             DeployedQuery query,
             FragmentId id) {
@@ -105,7 +106,13 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         nextCheckpointNanos =
                 endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
-        repairer = new OutputRepairer(endpoint, id, store.getOutputs(), recovery::listPeers);
+        repairer = new OutputRepairer(
+                endpoint,
+                id,
+                store.getOutputs(),
+                recovery::listPeers,
+                time -> query.findConsumerStage(step) < 0
+                        && lostRecordHandler.requestRecomputation(query.getEntry(), time));
 
         // A replica claims to get input only once a producer has confirmed it.
         setStalledOn(describeOwnAbsence());

@@ -44,11 +44,11 @@ final class CatalogCluster {
     }
 
     void runNode(Endpoint endpoint) {
+        ReplicatedCatalog catalog = new ReplicatedCatalog(endpoint);
         if (voterNames.contains(endpoint.name())) {
-            voters.put(endpoint.name(), new CatalogVoter(endpoint));
+            voters.put(endpoint.name(), new CatalogVoter(endpoint, catalog));
             voters.get(endpoint.name()).start();
         }
-        ReplicatedCatalog catalog = new ReplicatedCatalog(endpoint);
         catalog.addListener(snapshot -> {
             List<Counter> content = snapshot.list(COUNTERS);
             if (!contentsByVersion

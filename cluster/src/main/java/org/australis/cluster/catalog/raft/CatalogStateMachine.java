@@ -66,6 +66,17 @@ final class CatalogStateMachine implements StateMachine {
     @Override
     public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
         snapshotListener.accept(commitIndex);
+        SnapshotChunks.splitBytes(encodeSnapshot()).forEach(chunkConsumer);
+    }
+
+    /** Returns a snapshot of {@code state} that has no pending transactions and no outcomes. */
+    static byte[] encodeSnapshot(CatalogState state) {
+        CatalogStateMachine stateMachine = new CatalogStateMachine(() -> {}, _ -> {});
+        stateMachine.state = state;
+        return stateMachine.encodeSnapshot();
+    }
+
+    private byte[] encodeSnapshot() {
         WireWriter writer = new WireWriter();
         writer.writeByte(SNAPSHOT_FORMAT_VERSION);
         state.createDelta(0).write(writer);
@@ -74,7 +85,7 @@ final class CatalogStateMachine implements StateMachine {
             entryWriter.writeLong(outcome.getKey());
             entryWriter.writeBoolean(outcome.getValue());
         });
-        SnapshotChunks.splitBytes(writer.toByteArray()).forEach(chunkConsumer);
+        return writer.toByteArray();
     }
 
     @Override

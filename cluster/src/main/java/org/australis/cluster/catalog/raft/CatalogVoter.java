@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The life cycle of a voter. The first configured voter founds the group, and only when every configured voter reports
- * that it has none. So a voter with an empty disk never founds a second group or votes under a lost identity: it learns
+ * that it has none and has lost none ({@link LostLog}). So a voter with an empty disk never founds a second group or votes under a lost identity: it learns
  * the founders from a peer, finds that it is not one of them, and waits for the leader to add it as a learner. A
  * voter that finds an identity on its disk runs Raft as far as {@link VoterRecovery} permits.
  */
@@ -29,16 +30,19 @@ public final class CatalogVoter {
     private final VoterNetwork network;
     private final CatalogServer server;
     private final VoterRecovery recovery;
+    private final LostLog lostLog;
     private final RecoveryBarriers barriers = new RecoveryBarriers(this::broadcastHello);
     private @Nullable RaftReplica replica;
 
-    public CatalogVoter(Endpoint endpoint) {
+    /** {@code catalog} is the copy on the same node. */
+    public CatalogVoter(Endpoint endpoint, ReplicatedCatalog catalog) {
         this.endpoint = endpoint;
         VoterId freshId = createId(endpoint);
         this.store = new DurableRaftStore(endpoint.storage(), freshId);
         this.recovery =
                 new VoterRecovery(endpoint.environment(), store, store.getId().equals(freshId));
         this.network = new VoterNetwork(endpoint, new NetworkListener());
+        this.lostLog = new LostLog(endpoint, store, catalog, network);
         this.server = new CatalogServer(endpoint, store);
     }
 
@@ -57,6 +61,9 @@ public final class CatalogVoter {
     /** Returns what this voter waits for before it counts in the quorum, or empty. */
     public String describeWait() {
         String silentPeers = String.join(", ", network.listSilentPeers());
+        if (lostLog.isLostByAnyVoter()) {
+            return lostLog.describeWait();
+        }
         if (store.getFounders().isEmpty()) {
             return "the voter waits for " + (silentPeers.isEmpty() ? "the first voter" : silentPeers)
                     + " to found the catalog";
@@ -83,10 +90,14 @@ public final class CatalogVoter {
 
     /**
      * Ends the recovery with the hellos of the voters that answer. That loses a committed entry if only silent voters
-     * still hold it. Has no effect on a voter that has recovered.
+     * still hold it. Has no effect on a voter that has recovered. If no voter has a log, restores the catalog from this
+     * node's copy, which loses the versions that only other nodes' copies hold.
      */
     public void forceVote() {
-        if (!store.getFounders().isEmpty() && recovery.updateFloor(network.listHellos(), true)) {
+        if (lostLog.canRestoreFromCopy()) {
+            restoreFromCopy();
+            startReplicaIfReady();
+        } else if (!store.getFounders().isEmpty() && recovery.updateFloor(network.listHellos(), true)) {
             LOG.warn(
                     "an operator has made voter {} vote without hearing from {}",
                     store.getId(),
@@ -104,7 +115,13 @@ public final class CatalogVoter {
         return new VoterId(endpoint.name(), endpoint.environment().random().nextLong());
     }
 
+    private void restoreFromCopy() {
+        recovery.recordNewIdentity();
+        lostLog.restoreFromCopy();
+    }
+
     private void runTick() {
+        lostLog.logWait();
         if (replica != null && replica.hasFailed()) {
             stopReplica();
         } else if (replica != null && replica.getNode().getStatus() == RaftNodeStatus.TERMINATED) {
@@ -123,7 +140,9 @@ public final class CatalogVoter {
 
     private void startReplicaIfReady() {
         try {
-            if (store.getFounders().isEmpty()) {
+            if (lostLog.canRestoreFromCopy() && lostLog.hasOnlyCopy()) {
+                restoreFromCopy();
+            } else if (store.getFounders().isEmpty()) {
                 List<RaftEndpoint> founders = findFounders();
                 if (founders.isEmpty()) {
                     return;
@@ -158,7 +177,7 @@ public final class CatalogVoter {
             founders.add(hello.id());
         }
         boolean firstVoter = endpoint.config().catalogVoters().getFirst().equals(endpoint.name());
-        return firstVoter && network.listSilentPeers().isEmpty() ? founders : List.of();
+        return firstVoter && network.listSilentPeers().isEmpty() && !lostLog.isLostByAnyVoter() ? founders : List.of();
     }
 
     private void stopReplica() {
@@ -182,6 +201,8 @@ public final class CatalogVoter {
         VoterHello hello = new VoterHello(
                 store.getId(),
                 store.getFounders(),
+                lostLog.isLost(),
+                lostLog.getCopyVersion(),
                 store.isVoting(),
                 store.getVoteFloor(),
                 recovery.getBarrierRequestId(),

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.australis.cluster.catalog.CatalogState;
 import org.australis.cluster.catalog.CompactingLog;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * voter with blocking flushes and a slow network.
  */
 final class DurableRaftStore implements RaftStore {
+    static final String DIRECTORY = "catalog/raft";
+
     private static final FileFormat FORMAT = FileFormats.RAFT_LOG;
 
     /** The ordinals are part of the file format. */
@@ -51,16 +54,21 @@ final class DurableRaftStore implements RaftStore {
 
     /**
      * Recovers the stored state, or creates an empty one with the identity {@code freshId}. A damaged log counts as
-     * empty, so that its identity never votes again.
+     * empty, so that its identity never votes again. Its files are unchanged until this voter has a group.
      */
     DurableRaftStore(Storage storage, VoterId freshId) {
-        log = new CompactingLog(storage, "catalog/raft", FORMAT);
+        log = new CompactingLog(storage, DIRECTORY, FORMAT);
         id = freshId;
         List<byte[]> records = log.recover();
         records.forEach(record -> replayRecord(new WireReader(record)));
-        if (records.isEmpty()) {
+        if (records.isEmpty() && describeDamage().isEmpty()) {
             writeBase();
         }
+    }
+
+    /** Returns the damage of the stored log, with the path of the file, or empty. */
+    String describeDamage() {
+        return log.describeDamage();
     }
 
     VoterId getId() {
@@ -114,7 +122,28 @@ final class DurableRaftStore implements RaftStore {
     void setFounders(List<RaftEndpoint> groupFounders) {
         founders = List.copyOf(groupFounders);
         voting = founders.contains(id);
-        appendRecord(RecordType.METADATA, this::writeMetadata);
+        if (log.isCompactionRequired()) {
+            writeBase();
+        } else {
+            appendRecord(RecordType.METADATA, this::writeMetadata);
+        }
+    }
+
+    /** Founds a group that continues catalog {@code catalogId} from {@code state}. This voter is its only member. */
+    void restoreGroup(long catalogId, CatalogState state) {
+        id = new VoterId(id.node(), catalogId);
+        founders = List.of(id);
+        voting = true;
+        term = 1;
+        snapshot = MODELS.createSnapshotChunkBuilder()
+                .setIndex(1)
+                .setTerm(term)
+                .setGroupMembersView(createFoundersView())
+                .setOperation(CatalogStateMachine.encodeSnapshot(state))
+                .setSnapshotChunkIndex(0)
+                .setSnapshotChunkCount(1)
+                .build();
+        writeBase();
     }
 
     /** Discards the vote and the log, and takes a new identity in the same group. */
@@ -144,11 +173,7 @@ final class DurableRaftStore implements RaftStore {
                         .setLocalEndpoint(id)
                         .setVoting(voting)
                         .build(),
-                MODELS.createRaftGroupMembersViewBuilder()
-                        .setLogIndex(0)
-                        .setMembers(founders)
-                        .setVotingMembers(founders)
-                        .build(),
+                createFoundersView(),
                 MODELS.createRaftTermPersistentStateBuilder()
                         .setTerm(term)
                         .setVotedFor(votedFor)
@@ -225,6 +250,14 @@ final class DurableRaftStore implements RaftStore {
             RaftLogCodec.writeSnapshot(writer, snapshot);
             writer.writeList(entriesByIndex.values(), RaftLogCodec::writeEntry);
         }));
+    }
+
+    private RaftGroupMembersView createFoundersView() {
+        return MODELS.createRaftGroupMembersViewBuilder()
+                .setLogIndex(0)
+                .setMembers(founders)
+                .setVotingMembers(founders)
+                .build();
     }
 
     private void replayRecord(WireReader reader) {

@@ -9,6 +9,8 @@ import org.australis.core.wire.WireWriter;
  * What a voter tells another about itself, once a second and after each change of identity or group.
  *
  * @param founders the initial members of the sender's group, or none
+ * @param hasLostLog whether the sender has no group, but a damaged log or a catalog copy shows that one has existed
+ * @param copyVersion the version of the sender's catalog copy
  * @param voting false while the sender is a learner or has no group
  * @param voteFloor the sender's term and the end of its log
  * @param barrierRequestId not 0 if the sender asks the leader for a barrier
@@ -18,6 +20,8 @@ import org.australis.core.wire.WireWriter;
 record VoterHello(
         VoterId id,
         List<RaftEndpoint> founders,
+        boolean hasLostLog,
+        long copyVersion,
         boolean voting,
         VoteFloor voteFloor,
         long barrierRequestId,
@@ -29,6 +33,8 @@ record VoterHello(
                 VoterId.read(reader),
                 VoterId.readList(reader),
                 reader.readBoolean(),
+                reader.readVarLong(),
+                reader.readBoolean(),
                 VoteFloor.read(reader),
                 reader.readLong(),
                 reader.readList(RecoveryBarriers.Barrier::read),
@@ -39,6 +45,8 @@ record VoterHello(
     void write(WireWriter writer) {
         VoterId.write(writer, id);
         VoterId.writeList(writer, founders);
+        writer.writeBoolean(hasLostLog);
+        writer.writeVarLong(copyVersion);
         writer.writeBoolean(voting);
         voteFloor.write(writer);
         writer.writeLong(barrierRequestId);
