@@ -215,3 +215,16 @@ The machine was saturated, with a load average of 30 to 120 on 32 cores, so no l
    - After a `RESUME` that failed at 18.142 s, the replacement began there, and so covered 61 rows that had been delivered as stable.
    - In simulation, a replacement after the input was trimmed left 11 of the 12 rows before the failure.
    Now a resume keeps the logs and restores only the state, a stop syncs the logs, and an old version ends once its *log* reaches the boundary.
+
+## Runs after the last fixes
+
+`bench faults` with its defaults at b32f381, each on an idle 8-core virtual machine. None had a wrong, lost, repeated or retracted row.
+
+| Seed | Faults | Worst latency | Result |
+|---|---|---|---|
+| 921852 | 14 | 2.2 s | Passed |
+| 908545 | 13 | 2.8 s | Passed |
+| 930532 | 12 | 7.2 s | **Failed** 36 `FRESHNESS` and 9 `STATUS` checks |
+
+In the third, a `KILL_REGION` of 3.9 s moved all three ingest members of r02 to other regions. The region was cut off 5.9 s after its restart,
+before any had moved back, so its sources had no member to send to. Its subscribers were `stalled` until healing. This is open.

@@ -77,12 +77,12 @@ histories, and the gates of Sky Watch. It did not read the new faults' injectors
 | The voter's frame rate is the mean of six measurements | **Weaker, tightened.** Load that ended in the first measurement counted for a sixth. The highest measurement now has the 5% limit too. The noise is real: 41.5 to 43.4 frames/s when healthy, and up to 44.9 afterwards. |
 | `LiveInputTest` sets `max_clock_skew = '2h'` | As strict. Its set-up declares a boundary an hour ahead, and no assertion changed. `CookbookTest` moved its dates a year back for the same reason. |
 | The Sky Watch oracle runs in slices | As strict. The slices cover all times, and the compared result is not sliced, so a short margin can only fail the gate. `DuckDbOracleTest` does not exercise the margins of `rfi_veto` and `counterpart`. |
-| Sky Watch excuses late and inexact rows of an overloaded query | Applies only to the new `cpu-throttle` and `hot-key`, until 5 s after the fault. Those runs do not check tentative values in that span. |
+| Sky Watch excuses late and inexact rows of an overloaded query | Applied only to the new `cpu-throttle` and `hot-key`, until 5 s after the fault. **Too loose for inexact rows, and removed for them:** it passed any tentative value, and had been added after a failing run. |
 | `RandomSimulationTest` and `RandomReplacementTest` draw from `FaultKind.BASIC` | As strict: these are the earlier kinds. Since 8436e7e, further seeds draw every kind. |
 | Violations have a severity; `Correction` skips open spans of an unfinished record | As strict. Each severity fails `verify()`, and `StableOutput` reports that record. A run that needs over 60 s to complete still fails. |
 | `ClusterSampler` and `Reachability` know silent sources, clocks, hung and damaged disks | They add exemptions only during the new faults. |
 | `LanePromotionTest` expects a pane to be confirmed if its rows commit | A changed design. The stable count is still asserted, and other rows confirm nothing. |
 | `SegmentAdmissionTest`, `AlertStoreTest`, `NettyEventLoopTest`, `DeploymentTest` | Stricter: one more abandoned span, a truncated synced file is refused, an exception stops the loop, and the secret changes. |
 | `RequestParserTest` admits 50,000 segments; the fuzzer tries offsets up to 72 | Follow the documented limit and the longer header. |
-| `Progress.TIMEOUT_NANOS` rose from 60 to 360 s in 3026086 | The invariant is new. A standstill of 1 to 6 minutes now counts as lateness, not as a permanent stall, and still fails `verify()`. |
+| `Progress.TIMEOUT_NANOS` rose from 60 to 360 s in 3026086 | **Too loose.** A standstill of 1 to 6 minutes counted as lateness, which `AllFaultsSimulationTest` ignores. It is now a *long stall*, which that test rejects. |
 | The other tests | New signatures and new cases. |

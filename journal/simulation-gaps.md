@@ -26,7 +26,7 @@ The first six rows are now drawn, except for queries that exceed their quota and
   catalog calls. Its order and targets are random.
 - **Severities.** A late status used to hide an untrue row of the same subscriber, since each invariant reported one violation.
 - **A standstill is permanent after 360 s** without a fault, with the streams open. 60 s was wrong: with steps of one row a redo ran
-  at the speed of the input, and a subscriber of the standby replica waited for its copy after 300 s. That is lateness, and still fails.
+  at the speed of the input, and a subscriber of the standby replica waited for its copy after 300 s. That is a *long stall*, which still fails.
 
 ## Finding the reverted fixes
 
@@ -58,3 +58,14 @@ a copy that a restart had read from the page cache, and failed 7 of 8,573 seeds 
 | Primaries resigned in turn forever | They compared slow syncs with a newcomer's, which had not synced yet | A member syncs again when a peer lags | `IngestHungDiskTest.replacesAHungMemberWhileTheOthersAreSlow` |
 
 The last came from that test and not from a seed: the disk test at creation shifted its random draws.
+
+## The soak after all fixes
+
+| Code | Seeds | Safety | Permanent stall | Late |
+|---|---|---|---|---|
+| Before the last two fixes above | 13,176 | 0 | 1 | 333: `Stall` 182, `Freshness` 97, `Correction` 45, `Completion` 9 |
+| b32f381 | 25,153 | 0 | 0 | 310 |
+| b32f381, with every crash losing unsynced writes as a power loss does, but keeping the boot memory | 1,500 | 0 | 0 | 18 |
+
+The last row exists because [queued writes](../docs/storage.md#a-slow-or-full-disk) made a real kill harsher than the simulated one. It was a
+one-line change in `SimulatedProcess.crash`, and is not kept, since tests of the page cache need the milder crash.

@@ -2,6 +2,7 @@ package org.australis.simulation;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -232,6 +233,7 @@ public final class Simulation {
         History history = finish();
         List<Violation> violations = new ArrayList<>(Invariant.checkAll(history));
         violations.addAll(lateCompletions);
+        violations.sort(Comparator.comparing(Violation::severity));
         if (!violations.isEmpty()) {
             throw new ViolationError(
                     violations.getFirst().severity(),
@@ -303,10 +305,17 @@ public final class Simulation {
         for (SubscriberHistory history : histories) {
             while (!history.hasEnded() && history.getStableFrontier() < time) {
                 long frontier = history.getStableFrontier();
+                long startNanos = world.getTime();
                 if (!world.tryRunUntil(
                         () -> history.hasEnded() || history.getStableFrontier() > frontier,
                         Progress.TIMEOUT_NANOS + Timestamps.SECOND)) {
                     return;
+                }
+                if (world.getTime() - startNanos > COMPLETION_TIMEOUT_NANOS) {
+                    lateCompletions.add(new Violation(
+                            Severity.LONG_STALL,
+                            "Completion",
+                            "the frontier of " + history + " stood still until " + Row.formatTime(getEventTime())));
                 }
             }
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
+import org.australis.cluster.metadata.QueryEntry;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
@@ -30,6 +31,8 @@ class DamagedTailTest {
         simulation.runFor(10 * SECOND);
 
         simulation.verify();
+        // A recomputation from the input would add a version, and would hide a copied hole.
+        assertThat(simulation.getCluster().getCatalog().list(QueryEntry.KIND)).hasSize(1);
     }
 
     @Test

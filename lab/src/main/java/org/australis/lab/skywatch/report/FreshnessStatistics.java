@@ -34,7 +34,7 @@ final class FreshnessStatistics {
     long unmeasuredViolationCount;
     /** The measured late and missing rows that were due while the fault overloaded their query. */
     long overloadViolationCount;
-    /** The measured inexact rows whose values are equal over every admissible input, and whose query was not overloaded. */
+    /** The measured inexact rows whose values are equal over every admissible input. */
     long wrongValueCount;
 
     private final RunRecord run;
@@ -120,9 +120,7 @@ final class FreshnessStatistics {
         public void onViolation(Violation violation) {
             violations.addViolation(violation, complete);
             if (violation.kind() == Violation.Kind.INEXACT) {
-                if (violation.dueTime() >= measurementStart
-                        && query.family() != QueryFamily.TRANSIENT_ALERT
-                        && !isOverloaded(violation.dueTime())) {
+                if (violation.dueTime() >= measurementStart && query.family() != QueryFamily.TRANSIENT_ALERT) {
                     wrongValueCount++;
                 }
                 return;
