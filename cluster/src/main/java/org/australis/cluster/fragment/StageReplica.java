@@ -1,12 +1,10 @@
 package org.australis.cluster.fragment;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.australis.cluster.ingest.RetentionClock;
 import org.australis.cluster.metadata.FailureEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
@@ -22,7 +20,6 @@ import org.australis.dpc.StepResources;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
-import org.australis.protocol.admin.Futures;
 import org.australis.protocol.exchange.BacklogSender;
 import org.australis.protocol.exchange.FeedCursor;
 import org.australis.protocol.exchange.LiveBroadcaster;
@@ -38,13 +35,10 @@ import org.slf4j.LoggerFactory;
 /** One replica of a stage's fragment, from its recovery until it is closed. A disk fault replaces it with a new one. */
 final class StageReplica implements FeedProvider, FragmentOutput {
     private static final Logger LOG = LoggerFactory.getLogger(StageReplica.class);
-    private static final long CHECKPOINT_PERIOD_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
-    private final RetentionClock retentionClock = new RetentionClock();
     private final StepResources resources;
     private final FailureRecorder failures;
-    private final ConsumerCheckpoints consumerCheckpoints;
     private final DeployedQuery query;
     private final FragmentId id;
     private final long startNanos;
@@ -53,6 +47,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private final ReplicaStore store;
 
     private final ReplicaOutput output;
+    private final CheckpointWriter checkpoints;
     private final ReplicaRecovery recovery;
     private final OutputRepairer repairer;
 
@@ -65,9 +60,6 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private @Nullable BacklogController backlog;
     private @Nullable Fragment fragment;
     private List<MissingInput> stalledOn = List.of();
-    private long checkpointTime;
-    private long nextCheckpointNanos;
-    private boolean savingCheckpoint;
     private String failure = "";
     /** Whether this run has passed all stable output that an earlier one may have delivered and then lost. */
     private boolean isFrontierFinal;
@@ -86,7 +78,6 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         this.endpoint = endpoint;
         this.resources = resources;
         this.failures = failures;
-        this.consumerCheckpoints = consumerCheckpoints;
         this.query = query;
         this.id = id;
         startNanos = endpoint.monotonicNanos();
@@ -102,9 +93,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         store = recovered.store();
         idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
         output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
-        checkpointTime = idleLane.getCursor();
-        nextCheckpointNanos =
-                endpoint.monotonicNanos() + endpoint.environment().random().nextLong(CHECKPOINT_PERIOD_NANOS);
+        checkpoints = new CheckpointWriter(endpoint, store, consumerCheckpoints, query, step, idleLane.getCursor());
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
@@ -152,7 +141,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         } else if (inputs == null || inputs.isOutdated()) {
             closeInputs();
             StageInputs newInputs = new StageInputs(endpoint, query, id, idleLane.getCursor(), this::onFailure);
-            newInputs.reportCheckpoint(checkpointTime);
+            newInputs.reportCheckpoint(checkpoints.getSavedCursor());
             inputs = newInputs;
             backlog = new BacklogController(
                     endpoint, query, id, newInputs, endpoint.capacities().spoolQuotaBytes());
@@ -182,10 +171,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 getStableFrontier(),
                 inputs != null && inputs.isTrimmed(),
                 backlog == null ? null : backlog.findCopySource());
-        if (!savingCheckpoint
-                && getStableFrontier() > checkpointTime
-                && endpoint.monotonicNanos() >= nextCheckpointNanos) {
-            savingCheckpoint = true;
+        if (checkpoints.tryBeginSave(getStableFrontier())) {
             runWithStableState(this::saveCheckpoint);
         }
     }
@@ -201,7 +187,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         program = query.compile(step, program.identity());
         idleLane = restoreLane(copy);
         getDigest().skipTo(copy.digest());
-        nextCheckpointNanos = 0;
+        checkpoints.requestCheckpoint();
         output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(copy.cursor()));
         if (fragment != null && inputs != null && backlog != null) {
             fragment.close();
@@ -215,7 +201,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** Returns whether the stable frontier, or else the checkpoint, is beyond {@code peerCursor}, and the state is not lost. */
     boolean hasStateAheadOf(long peerCursor, boolean needsCheckpointAhead) {
-        return (needsCheckpointAhead ? checkpointTime : getStableFrontier()) > peerCursor
+        return (needsCheckpointAhead ? checkpoints.getSavedCursor() : getStableFrontier()) > peerCursor
                 && (fragment != null || isStateUsable());
     }
 
@@ -245,7 +231,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 state,
                 feed.getStableFrontier(),
                 feed.getLiveFrontier(),
-                checkpointTime,
+                checkpoints.getSavedCursor(),
                 stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
@@ -407,7 +393,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** Restores the checkpoint's state but keeps the later output, since a second run may not reproduce all of it. */
     private boolean tryResume() {
         LOG.info("Resuming {} from its checkpoint", getName());
-        if (getDigest().isMismatched() || savingCheckpoint) {
+        if (getDigest().isMismatched() || checkpoints.isSaving()) {
             return false;
         }
         try {
@@ -420,7 +406,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             return false;
         }
         failure = "";
-        nextCheckpointNanos = 0;
+        checkpoints.requestCheckpoint();
         output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(""));
         return true;
     }
@@ -446,7 +432,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** No input follows, so the last checkpoint needs only the end of the output. */
     private void finishComputing() {
         closeInputs();
-        nextCheckpointNanos = 0;
+        checkpoints.requestCheckpoint();
         if (!isFinished) {
             isFinished = true;
             idleLane = new Lane(program, program.factory().create(), getLoggedFrontier());
@@ -480,7 +466,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private void stop(String reason, boolean isAnnounced) {
         failure = reason;
         closeInputs();
-        nextCheckpointNanos = 0;
+        checkpoints.requestCheckpoint();
         setStalledOn(describeOwnAbsence());
         output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(isAnnounced ? reason : ""));
     }
@@ -550,47 +536,23 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private void saveCheckpoint() {
-        if (!isStateUsable()) {
-            savingCheckpoint = !closed && !failure.isEmpty();
-            if (savingCheckpoint) {
-                // The delivered output must outlast a restart, since a second run may fail earlier.
-                nextCheckpointNanos = Long.MAX_VALUE;
-                Futures.addCallbacks(store.syncOutputs(), _ -> savingCheckpoint = false, this::onFailure);
-            }
-            return;
+        if (isStateUsable()) {
+            checkpoints.saveCheckpoint(
+                    getStableFrontier(),
+                    retainedFrom -> Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom),
+                    this::reportCheckpoint,
+                    this::onFailure);
+        } else if (!closed && !failure.isEmpty()) {
+            // The delivered output must outlast a restart, since a second run may fail earlier.
+            checkpoints.syncOutputs(this::onFailure);
+        } else {
+            checkpoints.cancelSave();
         }
-        long cursor = getStableFrontier();
-        List<Long> retainedFrom = new ArrayList<>();
-        for (Feed feed : store.getOutputs()) {
-            retainedFrom.add(
-                    Math.max(feed.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
-        }
-        Futures.addCallbacks(
-                store.save(Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom)),
-                _ -> onCheckpointSaved(cursor),
-                this::onFailure);
     }
 
-    private void onCheckpointSaved(long cursor) {
-        savingCheckpoint = false;
-        checkpointTime = cursor;
-        nextCheckpointNanos = endpoint.monotonicNanos() + CHECKPOINT_PERIOD_NANOS;
+    private void reportCheckpoint(long cursor) {
         if (inputs != null) {
             inputs.reportCheckpoint(cursor);
         }
-    }
-
-    /** Returns the start of the output that consumers or the record still need. */
-    private long findNeededFrom(int partition, long cursor) {
-        int consumerStage = query.findConsumerStage(step);
-        if (consumerStage >= 0) {
-            return consumerCheckpoints.findOldest(query, consumerStage, partition);
-        }
-        return cursor == Timestamps.END
-                ? Timestamps.BEGINNING
-                : Timestamps.subtract(
-                        retentionClock.advanceTime(
-                                cursor, endpoint.environment().clock().wallNanos()),
-                        query.getEntry().retentionNanos());
     }
 }
