@@ -35,7 +35,7 @@ public final class Administrator {
                 formatAlteration(site, byStream, "PAUSE"),
                 () -> runWhen(resumeCondition, () -> {
                     source.setAwaited(true);
-                    executeSql(formatAlteration(site, byStream, "RESUME"), () -> false, source::resumeSending);
+                    executeSql(formatAlteration(site, byStream, "RESUME"), () -> false, () -> resumeSource(source));
                 }));
     }
 
@@ -71,6 +71,18 @@ public final class Administrator {
     private boolean isRunning(QuerySpec query) {
         QueryEntry entry = simulation.getCluster().getCatalog().find(QueryEntry.KIND, query.name());
         return entry != null && !entry.dropped();
+    }
+
+    /**
+     * A pause follows the active streams, up to the clock. Beside a source that is ahead, it can therefore cover the start
+     * of the tick in which RESUME returns, and rows of that tick would be refused.
+     */
+    private void resumeSource(SourceHistory source) {
+        if (simulation.hasSourceAhead()) {
+            runAfter(InputData.TICK_NANOS, source::resumeSending);
+        } else {
+            source.resumeSending();
+        }
     }
 
     private void stopSite(int site, String sql, Runnable callback) {

@@ -246,6 +246,10 @@ public final class Simulation {
         return history;
     }
 
+    boolean hasSourceAhead() {
+        return sources.stream().anyMatch(SourceHistory::isAhead);
+    }
+
     private History finish() {
         healAll();
         addRemainingSites();

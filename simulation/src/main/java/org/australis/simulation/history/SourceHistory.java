@@ -92,6 +92,11 @@ public final class SourceHistory {
         return !silent && clockOffsetTicks == 0 && nextTick <= currentTick + 1 && releasedCount == segments.size();
     }
 
+    /** Returns whether the source has created a tick that has not ended yet. */
+    public boolean isAhead() {
+        return nextTick > currentTick + 1;
+    }
+
     /** Sends the events of {@code tick}, which is beyond {@code max_clock_skew}, with the span from its boundary or alone. */
     public void sendFutureSegment(int tick, boolean extendsBoundary) {
         CompletableFuture<Void> result = Objects.requireNonNull(senders.get(InputData.EVENTS))

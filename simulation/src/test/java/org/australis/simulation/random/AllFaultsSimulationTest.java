@@ -15,7 +15,8 @@ class AllFaultsSimulationTest {
     static LongStream listSeeds() {
         String seeds = System.getProperty("soakSeeds");
         return seeds == null
-                ? LongStream.rangeClosed(1, 24)
+                // In the last seed, a site is resumed beside a source whose clock is ahead.
+                ? LongStream.concat(LongStream.rangeClosed(1, 24), LongStream.of(4021183))
                 : Stream.of(seeds.split(",")).mapToLong(Long::parseLong);
     }
 
