@@ -89,7 +89,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [stable-label](stable-label.md) | The lane decides what is stable |
 | [sync-marker](sync-marker.md) | Telling damage from a torn write |
 | [temporal-join](temporal-join.md) | Temporal join |
-| [ten-minute-split](ten-minute-split.md) | The first ten-minute split on 300 nodes |
+| [ten-minute-split](ten-minute-split.md) | Ten-minute splits on 300 and 36 nodes |
 | [tentative-versions](tentative-versions.md) | Choosing between replicas' tentative versions |
 | [timestamp-cursor](timestamp-cursor.md) | The cursor, and the order of rows |
 | [trimmed-resend](trimmed-resend.md) | Resending rows that the retention has removed |

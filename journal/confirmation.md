@@ -47,6 +47,15 @@ used 68 to 89% of the cores, and the table gives that share. "No" means that mos
 | And the [commit path](commit-path.md), and no hedge for lag | **10 s** (68%), WAN ×1.01 | No (72%) | No (80%) |
 | And no revision for overdue input | **15 s** (84%), WAN ×1.17 | No (77%) | No (79%) |
 
+Later runs of the stalled fsyncs, on one such machine, gave these times until stable. The first row is b32f381, with the commit path and queued writes.
+
+| Code | Runs |
+|---|---|
+| With the hedge for lag | 40 s (74%), **no** (82%), 10 s (71%), 10 s (68%) |
+| Without it | 15 s (73%), 10 s (66%), 10 s (69%) |
+
+The runs did not alternate evenly, and the load explains as much as the hedge does. CPU was 1.2 to 1.5 times the healthy value, and the WAN 1.0 to 2.1.
+
 So neither change was shown to end a stall by itself at that load. In [simulation](overload-simulation.md), confirmation and workers alone cut the seeds
 that never recover from 10 of 16 to 1, and `CommitStallTest` holds the processed rows of a 15 s stall under 1.3 times the healthy number.
 

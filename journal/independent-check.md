@@ -166,10 +166,10 @@ The machine was saturated, with a load average of 30 to 120 on 32 cores, so no l
 |---|---|---|
 | Input beyond `max_clock_skew` is refused; no one stream moves retention or `latest` | `ClockSkewTest`, `ClockSkewCommandTest` | A replacement or new stream starts ahead if its query reads only such streams, or one was closed ahead. |
 | Only complete, committed input is stable | `LaneTest` | Tested in one lane, not on a cluster. |
-| Damage is told from a torn tail; an unknown format changes nothing | `RecordFileRecoveryTest`, `DamagedVoterTest`, `DamagedMemberTest`, `UnreadableFormatTest` | Not for the last record of a file of b29907f, nor for a deleted or zeroed ingest chunk. |
+| Damage is told from a torn tail; an unknown format changes nothing | `RecordFileRecoveryTest`, `DamagedVoterTest`, `DamagedMemberTest`, `UnreadableFormatTest` | Not for the last record of a file of b29907f. A deleted or zeroed ingest chunk is [detected since](lost-files.md). |
 | A restored voter loses no commit; copies chain a hash; reads are linearizable | `VoterRollbackTest`, `CatalogForkTest` | After 1 s without a majority, `SHOW` uses the node's copy. A fork older than 4,096 versions is overwritten. |
 | Data of a failed fsync is written again | `…AfterAFailedSyncSurvive…` in `CompactingLogTest`, `DamagedMemberTest`, `DamagedFeedTest`, `DamagedSpoolTest` | Simulated disks only. |
-| A damaged block alone is fetched; a scrub finds it | `DamagedRecordTest`, `DamagedFeedTest` | The scrub omits ingest logs, and reads through the page cache. |
+| A damaged block alone is fetched; a scrub finds it | `DamagedRecordTest`, `DamagedFeedTest` | The scrub reads through the page cache. Ingest logs were [added since](lost-files.md). |
 | An escaped exception stops the process | `FatalErrorTest` | |
 | A removed node can do nothing | `RemovedNodeTest` | All bridges are off until it has left `cluster.yaml`. |
 | A paused site's agent waits, and keeps the abandoned rows | `PausedSiteTest` | |

@@ -28,3 +28,9 @@ its own bound.
 | `disk-stall` | 82,972 of 174,153. The nodes used no CPU and sent nothing: their event loops make file calls. | 5.7 | 15 |
 | `cpu-throttle` | 79,807 of 184,787, all due during the overload | 8.5 | 10 |
 | `hot-key`, at 3,000 tuples/s | 0 | 0.4 | 5 |
+
+## Inexact rows in an overload
+
+A later `cpu-throttle` run failed on inexact tentative rows, and the gate then excused them during an overload. A [review](review-of-checks.md) found that this
+passed any value, so the exemption is gone and **`cpu-throttle` fails**. With the options above at b32f381, seeds 33 and 37 had 2,744 and 3,430 inexact rows, 98% of
+them in `beam_health`, all due in 5 s near the end of the throttle. They may be true results over part of the input, which promise 5 allows. Nothing checks that yet.

@@ -69,3 +69,7 @@ The last came from that test and not from a seed: the disk test at creation shif
 
 The last row exists because [queued writes](../docs/storage.md#a-slow-or-full-disk) made a real kill harsher than the simulated one. It was a
 one-line change in `SimulatedProcess.crash`, and is not kept, since tests of the page cache need the milder crash.
+
+Seed 4021183 reported a lost stable row, and the simulated source was wrong. The region's other site had a fast clock, so the pause was filled up to the
+clock, 20.506 s. `RESUME` returned at 20.597 s, and the source then sent a row dated 20.500 s. The primary refused it as abandoned, as documented, but the
+reference counted it. The source now waits one tick if another is ahead, and CI runs that seed.
