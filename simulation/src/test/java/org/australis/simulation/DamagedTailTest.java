@@ -32,7 +32,9 @@ class DamagedTailTest {
 
         simulation.verify();
         // A recomputation from the input would add a version, and would hide a copied hole.
-        assertThat(simulation.getCluster().getCatalog().list(QueryEntry.KIND)).hasSize(1);
+        assertThat(simulation.getCluster().getCatalog().list(QueryEntry.KIND))
+                .extracting(QueryEntry::name)
+                .containsExactlyInAnyOrder(Scenarios.EVENTS.name(), "audit");
     }
 
     @Test
