@@ -32,9 +32,21 @@ A live entry waits behind the backlog in its stream, so the window must be short
 | Follow the commit latency, as LEDBAT follows the round trip | Built first. On a busy node the latency is mostly noise, and shrinking the window for it is the same inversion again. Replaced. |
 | Follow how far heartbeats on `LIVE` overtake the stream, measured at the backup | Chosen. Both connections share the two loops, and the disk has no part. |
 
-The target of 50 ms, plus up to one heartbeat period, keeps a live row within the 300 ms that the failover tests require. The minimum
-of 8 KiB takes 40 ms at 200 kB/s. The maximum of 32 MiB is the former limit of a backup link. `INGEST` frames have 16 KiB, so that
+The minimum of 8 KiB takes 40 ms at 200 kB/s. The maximum of 32 MiB is the former limit of a backup link. `INGEST` frames have 16 KiB, so that
 one frame on a slow link does not look like a stall.
+
+Wrong guess: that a target of 50 ms, plus one heartbeat period, keeps a live row within the 300 ms that the failover tests require. The window doubled
+per round trip and overshot, and `sourceSendsLiveSegmentsBeforeItsBacklog` passed on its one seed until another change shifted the draws. Its scenario on 200 seeds:
+
+| Target, ms | Growth per round trip | Median and worst delay, ms | Seeds over 300 ms | Seconds of backlog committed after 7 s |
+|---|---|---|---|---|
+| 50 | 100% | 311, 597 | 142 | 188 |
+| 50 | 25% | 247, 389 | 9 | 176 |
+| 40 | 25% | 222, 312 | 4 | 174 |
+| **33** | **25%** | 206, 294 | 0 | 172 |
+| 25 | 25% | 170, 307 | 1 | 161 |
+
+The margin is still thin. The figures below, and the [ten-minute split](ten-minute-split.md), were measured with the first row.
 
 ## Real processes
 

@@ -10,8 +10,10 @@ import org.australis.core.time.Timestamps;
 final class CommitWindow {
     static final long MIN_BYTES = 8 << 10;
     static final long MAX_BYTES = 32 << 20;
-    /** The measurement is short by up to one heartbeat period, so a live segment waits for up to 150 ms. */
-    static final long TARGET_QUEUE_NANOS = 50 * Timestamps.MILLISECOND;
+    /** The measurement is short by up to one heartbeat period, which is three times this. */
+    static final long TARGET_QUEUE_NANOS = 33 * Timestamps.MILLISECOND;
+    /** A queue is measured a round trip and a heartbeat period after it forms, and the window grows for that long. */
+    private static final double MAX_GAIN = 0.25;
 
     private long windowBytes = MIN_BYTES;
     private long uncommittedBytes;
@@ -26,13 +28,13 @@ final class CommitWindow {
     }
 
     /**
-     * Per round trip, the window doubles at most and halves at most.
+     * Per round trip, the window grows by a quarter at most and halves at most.
      *
      * @param isLimiting whether backlog waits for the window; an unused window does not grow
      */
     void recordCommit(long byteCount, long queueNanos, boolean isLimiting) {
         uncommittedBytes -= byteCount;
-        double gain = Math.clamp(1 - (double) queueNanos / TARGET_QUEUE_NANOS, -0.5, isLimiting ? 1 : 0);
+        double gain = Math.clamp(1 - (double) queueNanos / TARGET_QUEUE_NANOS, -0.5, isLimiting ? MAX_GAIN : 0);
         windowBytes = Math.clamp(windowBytes + (long) (gain * byteCount), MIN_BYTES, MAX_BYTES);
     }
 
