@@ -46,6 +46,9 @@ per round trip and overshot, and `sourceSendsLiveSegmentsBeforeItsBacklog` passe
 | **33** | **25%** | 206, 294 | 0 | 172 |
 | 25 | 25% | 170, 307 | 1 | 161 |
 
+On real processes the effect is unclear. A 45 s split of 4 regions at 50,000 rows/s ran once before and once after on each of three 8-core machines.
+Late rows went from 136 to 0, from 3,945 to 1,613, and from 168 to **74,846**; the correction from 10.7 to 7.8 s, 12.7 to 11.5 s, and 9.7 to 16.7 s.
+
 The margin is still thin. The figures below, and the [ten-minute split](ten-minute-split.md), were measured with the first row.
 
 ## Real processes

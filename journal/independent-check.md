@@ -228,3 +228,10 @@ The machine was saturated, with a load average of 30 to 120 on 32 cores, so no l
 
 In the third, a `KILL_REGION` of 3.9 s moved all three ingest members of r02 to other regions. The region was cut off 5.9 s after its restart,
 before any had moved back, so its sources had no member to send to. Its subscribers were `stalled` until healing. This is open.
+
+| Commit | Seed | Worst latency | Result; again no wrong or lost row |
+|---|---|---|---|
+| 9b46094 | 948629 | 2.2 s | Passed |
+| 9b46094 | 943099 | 4.0 s | **Failed** 4 `FRESHNESS` checks after a `KILL_ALL` |
+| 139d642 | 967846 | 3.6 s | **Failed** 17 after a `KILL_ALL`, at 96% CPU |
+| 139d642 | 968973 | 3.7 s | **Failed** 11 after a `KILL_ALL`, and 1 in a `ONE_WAY_SPLIT` at 28% CPU, which is not diagnosed |

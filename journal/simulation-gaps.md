@@ -66,10 +66,17 @@ The last came from that test and not from a seed: the disk test at creation shif
 | Before the last two fixes above | 13,176 | 0 | 1 | 333: `Stall` 182, `Freshness` 97, `Correction` 45, `Completion` 9 |
 | b32f381 | 25,153 | 0 | 0 | 310 |
 | b32f381, with every crash losing unsynced writes as a power loss does, but keeping the boot memory | 1,500 | 0 | 0 | 18 |
+| 9b46094 | 22,616 | 0 | 0 | 304; and one node with an empty, full disk failed to start (5040417) |
+| 139d642 | 22,076 | **1** (6310198, reported as an error) | 0 | 299 |
 
-The last row exists because [queued writes](../docs/storage.md#a-slow-or-full-disk) made a real kill harsher than the simulated one. It was a
+The third row exists because [queued writes](../docs/storage.md#a-slow-or-full-disk) made a real kill harsher than the simulated one. It was a
 one-line change in `SimulatedProcess.crash`, and is not kept, since tests of the page cache need the milder crash.
 
 Seed 4021183 reported a lost stable row, and the simulated source was wrong. The region's other site had a fast clock, so the pause was filled up to the
 clock, 20.506 s. `RESUME` returned at 20.597 s, and the source then sent a row dated 20.500 s. The primary refused it as abandoned, as documented, but the
 reference counted it. The source now waits one tick if another is ahead, and CI runs that seed.
+
+**Seed 6310198 is a real loss, and is open.** A query was dropped at 46.5 s, with its replicas at 46.3 and 46.4 s. Subscribers had the three stable rows between.
+The shorter replica had not copied them when the longer one's block was damaged at 57 s, during a storm; a dropped replica asks every 10 s. It later
+copied the state with the hole. A shorter period would only narrow the window. Either the shorter replica must compute on to its peers' end, or a dropped
+version must be recomputed from the retained input. The reader's error also names the retention, and not the damage.
