@@ -22,7 +22,8 @@ final class SlowWorkerScheduler implements Scheduler {
                 source.storage(),
                 source.bootMemory(),
                 source.random(),
-                source.capacities());
+                source.capacities(),
+                source.timeouts());
     }
 
     void setStepNanos(long nanos) {

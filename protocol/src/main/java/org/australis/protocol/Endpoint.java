@@ -5,6 +5,7 @@ import org.australis.core.io.Capacities;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
+import org.australis.core.io.Timeouts;
 import org.australis.protocol.rpc.Rpc;
 import org.australis.protocol.security.Authenticator;
 import org.australis.protocol.session.Messenger;
@@ -28,6 +29,10 @@ public record Endpoint(
 
     public Capacities capacities() {
         return environment.capacities();
+    }
+
+    public Timeouts timeouts() {
+        return environment.timeouts();
     }
 
     public long monotonicNanos() {

@@ -17,6 +17,7 @@ import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
+import org.australis.core.io.Timeouts;
 import org.australis.runtime.security.TlsContext;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,8 @@ public final class ProcessEnvironment implements AutoCloseable {
                 storage,
                 bootMemory,
                 new SecureRandom(),
-                Capacities.DEFAULT);
+                Capacities.DEFAULT,
+                Timeouts.DEFAULT);
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);
             List.copyOf(openStorages).forEach(LockedStorage::close);

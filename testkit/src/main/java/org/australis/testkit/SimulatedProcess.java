@@ -8,6 +8,7 @@ import org.australis.core.io.BootMemory;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ public final class SimulatedProcess {
     private final EventQueue events;
     private final SimulatedNetwork network;
     private final SplittableRandom random;
+    private final Timeouts timeouts;
     private Capacities capacities;
     private SimulatedDisk disk;
     private Consumer<Environment> main = environment -> {};
@@ -36,7 +38,9 @@ public final class SimulatedProcess {
             EventQueue events,
             SimulatedNetwork network,
             SplittableRandom random,
-            Capacities capacities) {
+            Capacities capacities,
+            Timeouts timeouts) {
+        this.timeouts = timeouts;
         this.name = name;
         this.region = region;
         this.events = events;
@@ -121,7 +125,8 @@ public final class SimulatedProcess {
                 disk.mount(scheduler, this::crash),
                 new MachineMemory(),
                 random.split(),
-                capacities);
+                capacities,
+                timeouts);
         run = new Run(environment, scheduler, transport);
         network.retransmitStalledFrames();
         main.accept(environment);

@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.FatalErrors;
 import org.australis.core.io.Scheduler;
+import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class SimulatedWorld {
     private final SimulatedNetwork network;
     private @Nullable Throwable reportedFailure;
     private Capacities capacities = Capacities.DEFAULT;
+    private Timeouts timeouts = Timeouts.DEFAULT;
     private long eventCount;
     private long eventCountAtInstant;
 
@@ -79,6 +81,11 @@ public final class SimulatedWorld {
         this.capacities = capacities;
     }
 
+    /** Sets the timeouts of the processes that are added from now on. */
+    public void setTimeouts(Timeouts timeouts) {
+        this.timeouts = timeouts;
+    }
+
     /** Returns a new random source that is derived from the seed. */
     public SplittableRandom createRandom() {
         return random.split();
@@ -86,7 +93,8 @@ public final class SimulatedWorld {
 
     /** Adds a machine with an empty disk. Its process does not run until it is started. */
     public SimulatedProcess addProcess(String name, String region) {
-        SimulatedProcess process = new SimulatedProcess(name, region, events, network, random.split(), capacities);
+        SimulatedProcess process =
+                new SimulatedProcess(name, region, events, network, random.split(), capacities, timeouts);
         if (processes.putIfAbsent(name, process) != null) {
             throw new IllegalArgumentException("process '" + name + "' already exists");
         }

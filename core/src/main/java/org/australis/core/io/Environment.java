@@ -10,4 +10,5 @@ public record Environment(
         Storage storage,
         BootMemory bootMemory,
         RandomGenerator random,
-        Capacities capacities) {}
+        Capacities capacities,
+        Timeouts timeouts) {}

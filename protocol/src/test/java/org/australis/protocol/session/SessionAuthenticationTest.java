@@ -153,7 +153,8 @@ class SessionAuthenticationTest {
                 base.storage(),
                 base.bootMemory(),
                 base.random(),
-                base.capacities());
+                base.capacities(),
+                base.timeouts());
         Session session = Endpoints.createClient("dialer", "region-a", target.config(), environment, TestNetwork.TOKEN)
                 .messenger()
                 .connect("b", Service.FEED, TrafficClass.LIVE, new RecordingHandler());
