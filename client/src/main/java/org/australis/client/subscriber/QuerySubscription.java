@@ -194,7 +194,7 @@ public final class QuerySubscription {
                 new ReceiverListener());
         newReceiver.limitSpan(Objects.requireNonNull(versions).findSpan(description));
         if (description.monotonic()) {
-            newReceiver.enableVersionMerging();
+            newReceiver.setMerger((segment, _) -> VersionMerger.mergeSegment(target, segment));
         }
         connectNanos = endpoint.monotonicNanos();
         newReceiver.setReplicas(listener.selectReplicas(description.outputNodes()));

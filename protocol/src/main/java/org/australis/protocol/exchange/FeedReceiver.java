@@ -16,7 +16,6 @@ import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.protocol.feed.OriginTimeline;
 import org.australis.protocol.feed.Segment;
-import org.australis.protocol.feed.VersionMerger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,7 +81,7 @@ public final class FeedReceiver {
     private long lastRedoNanos = Long.MIN_VALUE / 2;
     private long staggerNanos = RECONNECT_STAGGER_NANOS;
     private boolean usesRelays;
-    private boolean mergesVersions;
+    private @Nullable SegmentMerger merger;
     private boolean closed;
 
     public FeedReceiver(Endpoint endpoint, FeedId feedId, Feed feed, Mode mode, Listener listener) {
@@ -103,9 +102,9 @@ public final class FeedReceiver {
         usesRelays = true;
     }
 
-    /** Makes the tentative rows of a span accumulate over its versions. More input must only ever add rows to the feed. */
-    public void enableVersionMerging() {
-        mergesVersions = true;
+    /** Stores segments through {@code newMerger} instead of {@link Feed#accept}. */
+    public void setMerger(SegmentMerger newMerger) {
+        merger = newMerger;
     }
 
     /** Discards what arrives outside {@code span} from now on. Other versions of the query produce that output. */
@@ -335,14 +334,14 @@ public final class FeedReceiver {
 
     private void mergeLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
 
-        if (!mergesVersions && upstreams.size() > 1 && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
+        if (merger == null && upstreams.size() > 1 && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
             recentVersions.addSegment(segment.loadIntoMemory(), sender, endpoint.monotonicNanos());
         }
         updateFeed(segment, () -> acceptSegment(segment, isRevision), originNanos, true);
     }
 
     private List<Span> acceptSegment(Segment segment, boolean isRevision) {
-        return mergesVersions ? VersionMerger.mergeSegment(feed, segment) : feed.accept(segment, isRevision);
+        return merger != null ? merger.mergeSegment(segment, isRevision) : feed.accept(segment, isRevision);
     }
 
     private @Nullable Segment clipSegment(Segment segment) {

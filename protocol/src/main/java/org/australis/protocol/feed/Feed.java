@@ -326,7 +326,8 @@ public final class Feed {
                 != RowHash.computeDigest(incoming.slice(old.from(), old.to()).decodeRows());
     }
 
-    void store(Segment segment) {
+    /** Replaces the content of a span between the stable and live frontiers, whichever input it lacks. */
+    public void store(Segment segment) {
         if (!segment.isStable() || segment.from() > log.getEnd() || isStablePrefixFull()) {
             overlay.put(segment);
         } else {

@@ -24,6 +24,17 @@ public final class MissingInputs {
     private static final Comparator<String> SITE_ORDER =
             Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
 
+    /** How one set of absent input relates to another. Subsets and supersets are proper. */
+    public enum SetRelation {
+        EQUAL,
+        /** The first version has all input of the second, and more. */
+        SUBSET,
+        /** The second version has all input of the first, and more. */
+        SUPERSET,
+        /** Each version has input that the other lacks. */
+        INCOMPARABLE
+    }
+
     private MissingInputs() {}
 
     /** Returns a sorted list with one entry per cause and region or fragment, and another for the input that has returned. */
@@ -80,8 +91,21 @@ public final class MissingInputs {
         return weight;
     }
 
+    /**
+     * Returns how the absent input of {@code first} relates to that of {@code second}. Other causes and {@code since} are
+     * ignored. A site that has returned is a subset of the same site while it is absent. A fragment is an element of its
+     * own, since a list does not say which sites it reads.
+     */
+    public static SetRelation compareAbsentInput(List<MissingInput> first, List<MissingInput> second) {
+        boolean secondLacksOtherInput = lacksOtherInput(second, first);
+        if (lacksOtherInput(first, second)) {
+            return secondLacksOtherInput ? SetRelation.INCOMPARABLE : SetRelation.SUPERSET;
+        }
+        return secondLacksOtherInput ? SetRelation.SUBSET : SetRelation.EQUAL;
+    }
+
     public static boolean haveSameAbsentInput(List<MissingInput> first, List<MissingInput> second) {
-        return first.equals(second) || !(lacksOtherInput(first, second) || lacksOtherInput(second, first));
+        return compareAbsentInput(first, second) == SetRelation.EQUAL;
     }
 
     /** Returns whether some input is absent according to {@code entries} but not according to {@code others}. */

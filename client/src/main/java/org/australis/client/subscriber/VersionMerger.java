@@ -1,4 +1,4 @@
-package org.australis.protocol.feed;
+package org.australis.client.subscriber;
 
 import java.util.HashMap;
 import java.util.List;
@@ -8,13 +8,16 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
+import org.australis.protocol.feed.Feed;
+import org.australis.protocol.feed.MissingInputs;
+import org.australis.protocol.feed.Segment;
 
 /** Merges the tentative versions of a monotonic feed, in which a row that is true for some input is true for more input. */
-public final class VersionMerger {
+final class VersionMerger {
     private VersionMerger() {}
 
     /** Adds the rows of {@code segment} that {@code feed} lacks, and returns the spans that have changed. */
-    public static List<Span> mergeSegment(Feed feed, Segment segment) {
+    static List<Span> mergeSegment(Feed feed, Segment segment) {
         int weight = MissingInputs.weighAbsentInput(segment.missing());
         if (weight == 0) {
             return feed.accept(segment, false);
