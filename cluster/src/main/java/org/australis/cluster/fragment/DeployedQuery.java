@@ -172,8 +172,7 @@ final class DeployedQuery {
         try {
             return PipelineCompiler.compile(
                     getStep(step).root(),
-                    new PipelineOptions(
-                            entry.start(), loadReferenceTables(), MemoryGuard.getFragmentQuotaBytes(capacities)));
+                    new PipelineOptions(entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes()));
         } catch (StackOverflowError | LinkageError error) {
             throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
         }

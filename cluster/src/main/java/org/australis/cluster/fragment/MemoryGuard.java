@@ -13,11 +13,6 @@ final class MemoryGuard {
 
     private MemoryGuard() {}
 
-    /** Encoding a checkpoint or a step's output makes several copies, each of which is one array. */
-    static long getFragmentQuotaBytes(Capacities capacities) {
-        return Math.min(512L << 20, capacities.heapBytes() / 8);
-    }
-
     static void enforceNodeQuota(Collection<StageReplica> replicas, Capacities capacities) {
         long quotaBytes = capacities.heapBytes() * 3 / 8;
         long totalBytes =

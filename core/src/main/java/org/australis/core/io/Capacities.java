@@ -20,4 +20,9 @@ public record Capacities(
     public Capacities withDiskSizes(long newChunkBytes, long newSpoolQuotaBytes) {
         return new Capacities(stepRowCount, creditBytes, blockBytes, newChunkBytes, newSpoolQuotaBytes, heapBytes);
     }
+
+    /** Returns the memory quota of one fragment. Encoding its checkpoint or output makes several copies, each one array. */
+    public long getFragmentQuotaBytes() {
+        return Math.min(512L << 20, heapBytes / 8);
+    }
 }
