@@ -3,25 +3,13 @@ package org.australis.dpc;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.MissingInput;
 
 /** The stored input of a fragment: the streams of a scan, or the upstream feeds of a stage. */
 public interface FragmentInput {
-    /** The progress of one stream or upstream feed. */
-    interface Channel {
-        long getStableFrontier();
-
-        /** Returns the largest boundary received, stable or not. */
-        long getLiveFrontier();
-
-        /** Returns whether stable input beyond the stable frontier exists and is on its way. */
-        default boolean isReceivingBacklog() {
-            return false;
-        }
-    }
-
-    List<? extends Channel> getChannels();
+    List<? extends InputProgress> getChannels();
 
     /** Returns the time before which {@link #read} fails. */
     default long getRetainedFrom() {

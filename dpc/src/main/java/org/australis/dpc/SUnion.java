@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
@@ -158,7 +159,7 @@ public final class SUnion {
         long stable = input.getStableLimit();
         long available = timeline.getLiveFrontier();
         int absentCount = 0;
-        for (FragmentInput.Channel channel : input.getChannels()) {
+        for (InputProgress channel : input.getChannels()) {
             stable = Math.min(stable, channel.getStableFrontier());
             long live = channel.getLiveFrontier();
             if (live >= overdueFrontier) {

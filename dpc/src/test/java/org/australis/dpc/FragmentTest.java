@@ -12,6 +12,7 @@ import org.australis.core.io.Environment;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.TimeGrid;
@@ -52,7 +53,7 @@ class FragmentTest {
     private long now;
     private boolean refusesConfirmations;
 
-    private final class TestChannel implements FragmentInput.Channel {
+    private final class TestChannel implements InputProgress {
         final String name;
         final SpanSet received = new SpanSet();
 

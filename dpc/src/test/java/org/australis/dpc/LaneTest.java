@@ -13,6 +13,7 @@ import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
+import org.australis.core.time.InputProgress;
 import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
@@ -32,7 +33,7 @@ class LaneTest {
     /** One row per tick, unless the site is absent. */
     private record TickInput(boolean isAbsent) implements FragmentInput {
         @Override
-        public List<Channel> getChannels() {
+        public List<InputProgress> getChannels() {
             return List.of();
         }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.dpc.FragmentInput;
 import org.australis.protocol.feed.MissingInput;
@@ -34,7 +35,7 @@ final class InputBlock implements FragmentInput {
     }
 
     @Override
-    public List<? extends Channel> getChannels() {
+    public List<? extends InputProgress> getChannels() {
         return List.of();
     }
 

@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
-import org.australis.dpc.FragmentInput;
+import org.australis.core.time.InputProgress;
 import org.australis.protocol.exchange.FeedReceiver;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.Segment;
 
 /** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
-final class InputChannel implements FragmentInput.Channel {
+final class InputChannel implements InputProgress {
     private final int port;
     private final long producerStart;
     private final Feed feed;

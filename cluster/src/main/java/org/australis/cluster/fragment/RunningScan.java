@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.EncodedBucket;
 import org.australis.dpc.Fragment;
-import org.australis.dpc.FragmentInput;
 import org.australis.dpc.FragmentOutput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
@@ -67,7 +67,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
                 query.getEntry().stages().get(query.findConsumerStage(step)).deadlineNanos();
         program = query.compile(step, input.describeBacklog());
         long stableFrontier = input.getChannels().stream()
-                .mapToLong(FragmentInput.Channel::getStableFrontier)
+                .mapToLong(InputProgress::getStableFrontier)
                 .reduce(input.getStableLimit(), Math::min);
         long outputFrom = program.extendBackward(
                 Math.max(program.start(), Math.min(consumerFrontier, stableFrontier)), CONSUMER_SKEW_NANOS, input);

@@ -15,6 +15,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
@@ -46,7 +47,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     private static final long STALL_DESCRIPTION_PERIOD_NANOS = 500 * Timestamps.MILLISECOND;
     private static final long LONG_STALL_NANOS = 3 * Timestamps.SECOND;
 
-    private record StreamChannel(PartitionView.StreamView stream) implements Channel {
+    private record StreamChannel(PartitionView.StreamView stream) implements InputProgress {
         @Override
         public long getStableFrontier() {
             return stream.getCommittedFrontier();
@@ -165,7 +166,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     }
 
     @Override
-    public List<? extends Channel> getChannels() {
+    public List<? extends InputProgress> getChannels() {
         return view.listFrontiers(key.streamIndexes());
     }
 

@@ -13,6 +13,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
@@ -250,7 +251,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     @Override
-    public List<? extends Channel> getChannels() {
+    public List<? extends InputProgress> getChannels() {
         return channels;
     }
 

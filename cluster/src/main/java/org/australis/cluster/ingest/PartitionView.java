@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
-import org.australis.dpc.FragmentInput;
+import org.australis.core.time.InputProgress;
 
 /** What scans read from the local member of an ingest partition: its committed and uncommitted rows. */
 public interface PartitionView {
@@ -94,5 +94,5 @@ public interface PartitionView {
     void removeListener(Listener listener);
 
     /** Returns the distinct pairs of committed and live frontier among some streams. The argument must not change. */
-    List<? extends FragmentInput.Channel> listFrontiers(BitSet streamIndexes);
+    List<? extends InputProgress> listFrontiers(BitSet streamIndexes);
 }

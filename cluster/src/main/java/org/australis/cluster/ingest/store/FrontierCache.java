@@ -6,14 +6,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.australis.cluster.ingest.PartitionView;
-import org.australis.dpc.FragmentInput;
+import org.australis.core.time.InputProgress;
 
 /**
  * The distinct frontiers of sets of streams, since the last change of the partition. A site's streams advance together, so
  * each SUnion reads a few entries instead of hundreds of streams.
  */
 final class FrontierCache {
-    private record Frontiers(long stable, long live) implements FragmentInput.Channel {
+    private record Frontiers(long stable, long live) implements InputProgress {
         @Override
         public long getStableFrontier() {
             return stable;
@@ -28,8 +28,7 @@ final class FrontierCache {
     private final Map<BitSet, List<Frontiers>> frontiersByStreams = new HashMap<>();
 
     /** Equal frontiers of consecutive streams are listed once. */
-    List<? extends FragmentInput.Channel> listFrontiers(
-            List<? extends PartitionView.StreamView> streams, BitSet indexes) {
+    List<? extends InputProgress> listFrontiers(List<? extends PartitionView.StreamView> streams, BitSet indexes) {
         List<Frontiers> result = frontiersByStreams.get(indexes);
         if (result == null) {
             result = new ArrayList<>();

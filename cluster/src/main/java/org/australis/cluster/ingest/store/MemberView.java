@@ -21,9 +21,9 @@ import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Clock;
+import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dpc.FragmentInput;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
 public final class MemberView implements PartitionView {
@@ -65,7 +65,7 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public List<? extends FragmentInput.Channel> listFrontiers(BitSet streamIndexes) {
+    public List<? extends InputProgress> listFrontiers(BitSet streamIndexes) {
         return frontiers.listFrontiers(streams, streamIndexes);
     }
 
