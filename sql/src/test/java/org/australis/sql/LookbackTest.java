@@ -12,9 +12,9 @@ import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.sql.statement.Placement;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.australis.core.AustralisException;
-import org.australis.sql.statement.Placement;
+import org.australis.engine.plan.Placement;
 import org.australis.sql.syntax.Lexer;
 import org.australis.sql.syntax.SqlText;
 import org.junit.jupiter.api.Named;

@@ -6,7 +6,7 @@ import java.util.List;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.OutputGrid;
-import org.australis.sql.statement.Placement;
+import org.australis.engine.plan.Placement;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 

@@ -20,11 +20,11 @@ import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.explain.PlanDescriber;
 import org.australis.sql.logical.Lists;
-import org.australis.sql.statement.Placement;
 
 /** Checks a query's rows against DuckDB, and its result times and lookbacks, under every placement and parallelism. */
 final class QueryVerifier implements AutoCloseable {

@@ -5,6 +5,7 @@ import java.util.Set;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
+import org.australis.cluster.placement.PlacementOptions;
 import org.australis.cluster.placement.QueryPlacer;
 import org.australis.cluster.placement.ScanStreams;
 import org.australis.core.AustralisException;
@@ -116,7 +117,11 @@ final class QueryCreator {
         return placer.placeQuery(
                 draft.getNextQueryId(),
                 plan,
-                options,
+                new PlacementOptions(
+                        options.maxDelayNanos(),
+                        options.replicaCount(),
+                        options.regions(),
+                        options.plannerOptions().placement()),
                 plan.scans().stream()
                         .map(scan -> ScanStreams.resolve(scan, draft.getSnapshot()))
                         .toList());

@@ -10,9 +10,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.config.ClusterConfig.Node;
+import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.sql.statement.Placement;
-import org.australis.sql.statement.QueryOptions;
 
 /**
  * Chooses the nodes of one query. Each chain has a home region, and holds one replica of every fragment. A chain that
@@ -69,7 +68,7 @@ final class ChainLayout {
      * @param farApart whether chosen chains are far from each other, or near
      */
     List<List<List<String>>> assignNodes(
-            QueryOptions options, List<String> inputRegions, List<List<String>> nodesByScan, boolean farApart) {
+            PlacementOptions options, List<String> inputRegions, List<List<String>> nodesByScan, boolean farApart) {
         int chainCount = Math.min(options.replicaCount(), config.nodes().size());
         options.regions().stream().distinct().forEach(region -> chains.add(new Chain(region, false)));
         while (chains.size() < chainCount) {

@@ -11,7 +11,6 @@ import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.value.Durations;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.sql.statement.QueryOptions;
 
 /** Places queries one after the other, each with the load of the earlier ones. It may run outside the event loop. */
 public final class QueryPlacer {
@@ -46,7 +45,7 @@ public final class QueryPlacer {
      * @param inputs the streams of each scan
      * @throws AustralisException if an option names an unknown region, or the bound cannot be met
      */
-    public Assignment placeQuery(long queryId, QueryPlan plan, QueryOptions options, List<ScanStreams> inputs) {
+    public Assignment placeQuery(long queryId, QueryPlan plan, PlacementOptions options, List<ScanStreams> inputs) {
         List<String> allRegions = topology.listRegions();
         for (String region : options.regions()) {
             if (!allRegions.contains(region)) {
@@ -94,19 +93,13 @@ public final class QueryPlacer {
 
     private Layout createLayout(
             QueryPlan plan,
-            QueryOptions options,
+            PlacementOptions options,
             List<ScanStreams> inputs,
             List<String> inputRegions,
             List<List<String>> nodesByScan,
             boolean farApart) {
         List<List<List<String>>> replicasByStage = new ChainLayout(
-                        activeConfig,
-                        topology,
-                        loads,
-                        connections,
-                        unreachableNodes,
-                        plan,
-                        options.plannerOptions().placement())
+                        activeConfig, topology, loads, connections, unreachableNodes, plan, options.placement())
                 .assignNodes(options, inputRegions, nodesByScan, farApart);
         List<List<String>> regionsByStage = replicasByStage.stream()
                 .map(partitions -> partitions.stream()

@@ -15,18 +15,19 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.QueryPlan.StageInput;
-import org.australis.sql.statement.QueryOptions;
-import org.australis.sql.statement.Statement;
-import org.australis.sql.statement.StatementParser;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog with ring latencies and a table that has one site per region. Site n is in the region with index n. */
 final class PlacementFixture {
     static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP), new Field("site", DataType.INT));
+
+    private static final long DEFAULT_MAX_DELAY_MILLIS = 3000;
 
     final ClusterConfig config;
     final InMemoryCatalog catalog = new InMemoryCatalog();
@@ -68,21 +69,29 @@ final class PlacementFixture {
                 SCHEMA, List.of(new QueryPlan.Scan("t", streamPredicate, root, 0, List.of())), stages, List.of(), 0);
     }
 
-    static QueryOptions parseOptions(String options) {
-        return ((Statement.CreateQuery) StatementParser.parseScript("CREATE QUERY q WITH (" + options + ") AS SELECT 1")
-                        .getFirst())
-                .options();
+    /** Returns options for two replicas in regions that the placer chooses. */
+    static PlacementOptions createOptions(Placement placement, long maxDelayMillis) {
+        return new PlacementOptions(maxDelayMillis * Timestamps.MILLISECOND, 2, List.of(), placement);
+    }
+
+    static PlacementOptions createOptions(Placement placement) {
+        return createOptions(placement, DEFAULT_MAX_DELAY_MILLIS);
+    }
+
+    static PlacementOptions createOptions(int replicaCount, String... regions) {
+        return new PlacementOptions(
+                DEFAULT_MAX_DELAY_MILLIS * Timestamps.MILLISECOND, replicaCount, List.of(regions), Placement.FUSED);
     }
 
     QueryPlacer createPlacer(String... unreachableNodes) {
         return new QueryPlacer(config, catalog.getSnapshot(), Set.of(unreachableNodes));
     }
 
-    QueryPlacer.Assignment placeQuery(QueryPlacer placer, QueryPlan plan, String options) {
+    QueryPlacer.Assignment placeQuery(QueryPlacer placer, QueryPlan plan, PlacementOptions options) {
         return placer.placeQuery(
                 ++lastQueryId,
                 plan,
-                parseOptions(options),
+                options,
                 List.of(ScanStreams.resolve(plan.scans().getFirst(), catalog.getSnapshot())));
     }
 }

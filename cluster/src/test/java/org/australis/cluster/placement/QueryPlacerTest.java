@@ -3,6 +3,7 @@ package org.australis.cluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.australis.cluster.placement.PlacementFixture.createOptions;
 import static org.australis.cluster.placement.PlacementFixture.createPlan;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 
@@ -20,6 +21,7 @@ import org.australis.cluster.placement.QueryPlacer.Assignment;
 import org.australis.core.schema.DataType;
 import org.australis.core.value.Durations;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.engine.plan.ScalarFunction;
 import org.junit.jupiter.api.Test;
@@ -37,24 +39,23 @@ class QueryPlacerTest {
     private final PlacementFixture ring = new PlacementFixture(12, 3);
 
     @ParameterizedTest
-    @CsvSource({"fused, 1", "fused, 2", "staged, 8", "scattered, 8"})
-    void replicasOfEveryStageAreOppositeAndChainsShareNoRegion(String placement, int stageCount) {
+    @CsvSource({"FUSED, 1", "FUSED, 2", "STAGED, 8", "SCATTERED, 8"})
+    void replicasOfEveryStageAreOppositeAndChainsShareNoRegion(Placement placement, int stageCount) {
         QueryPlacer placer = ring.createPlacer();
         for (int query = 0; query < 30; query++) {
-            Assignment assignment =
-                    ring.placeQuery(placer, createPlan(stageCount, 1, null), "placement = '" + placement + "'");
+            Assignment assignment = ring.placeQuery(placer, createPlan(stageCount, 1, null), createOptions(placement));
             List<Integer> firstRegions = listRegionIndexes(assignment, 0);
             List<Integer> secondRegions = listRegionIndexes(assignment, 1);
             assertThat(firstRegions).doesNotContainAnyElementsOf(secondRegions);
             for (int stage = 0; stage < stageCount; stage++) {
                 assertThat(Math.abs(firstRegions.get(stage) - secondRegions.get(stage)))
                         .isEqualTo(6);
-                if (placement.equals("scattered") && stage > 0) {
+                if (placement == Placement.SCATTERED && stage > 0) {
                     assertThat(Math.floorMod(firstRegions.get(stage) - firstRegions.get(stage - 1), 12))
                             .isIn(1, 2, 3, 9, 10, 11);
                 }
             }
-            if (!placement.equals("fused")) {
+            if (placement != Placement.FUSED) {
                 assertThat(listNodes(assignment, 0)).doesNotHaveDuplicates();
                 assertThat(listNodes(assignment, 1)).doesNotHaveDuplicates();
             }
@@ -63,7 +64,8 @@ class QueryPlacerTest {
 
     @Test
     void deadlinesRiseAlongTheChainByTheWorstOneWayDelay() {
-        Assignment assignment = ring.placeQuery(ring.createPlacer(), createPlan(4, 1, null), "placement = 'staged'");
+        Assignment assignment =
+                ring.placeQuery(ring.createPlacer(), createPlan(4, 1, null), createOptions(Placement.STAGED));
         // Three stages fill a region. With jitter, one way is 138 ms to the opposite region and 113 ms to its
         // neighbour.
         assertThat(assignment.stages().stream().map(stage -> stage.deadlineNanos() / MILLISECOND))
@@ -75,12 +77,12 @@ class QueryPlacerTest {
     @Test
     void regionalQueryHasAChainInItsRegionAndTheOtherNearOnlyIfItsBoundIsTight() {
         QueryPlan plan = createPlan(1, 1, SITE_PREDICATE);
-        Assignment tight = ring.placeQuery(ring.createPlacer(), plan, "max_delay = '1s'");
+        Assignment tight = ring.placeQuery(ring.createPlacer(), plan, createOptions(Placement.FUSED, 1000));
         assertThat(listRegionIndexes(tight, 0)).containsExactly(4);
         assertThat(listRegionIndexes(tight, 1).getFirst()).isIn(3, 5);
         assertThat(tight.scans().getFirst().deadlineNanos()).isGreaterThan(450 * MILLISECOND);
 
-        Assignment loose = ring.placeQuery(ring.createPlacer(), plan, "max_delay = '3s'");
+        Assignment loose = ring.placeQuery(ring.createPlacer(), plan, createOptions(Placement.FUSED, 3000));
         assertThat(listRegionIndexes(loose, 0)).containsExactly(4);
         assertThat(listRegionIndexes(loose, 1)).containsExactly(10);
     }
@@ -89,8 +91,8 @@ class QueryPlacerTest {
     @CsvSource({"1, false", "1, true", "8, false", "8, true"})
     void refusalNamesTheSmallestFeasibleBound(int stageCount, boolean regional) {
         QueryPlan plan = createPlan(stageCount, 1, regional ? SITE_PREDICATE : null);
-        Function<Long, Assignment> placeWithBound = millis ->
-                ring.placeQuery(ring.createPlacer(), plan, "placement = 'staged', max_delay = '" + millis + "ms'");
+        Function<Long, Assignment> placeWithBound =
+                millis -> ring.placeQuery(ring.createPlacer(), plan, createOptions(Placement.STAGED, millis));
         String message = catchThrowable(() -> placeWithBound.apply(100L)).getMessage();
         long smallestMillis = Durations.parseDuration(message.replaceAll(".*can meet is '(.*)'", "$1")) / MILLISECOND;
         assertThat(placeWithBound.apply(smallestMillis).scans().getFirst().deadlineNanos())
@@ -101,11 +103,11 @@ class QueryPlacerTest {
     @Test
     void regionsOptionFixesTheChains() {
         Assignment assignment =
-                ring.placeQuery(ring.createPlacer(), createPlan(2, 1, null), "regions = 'r02, r03', replicas = 3");
+                ring.placeQuery(ring.createPlacer(), createPlan(2, 1, null), createOptions(3, "r02", "r03"));
         assertThat(listRegionIndexes(assignment, 0)).containsOnly(1);
         assertThat(listRegionIndexes(assignment, 1)).containsOnly(2);
         assertThat(listRegionIndexes(assignment, 2)).isSubsetOf(7, 8);
-        assertThatThrownBy(() -> ring.placeQuery(ring.createPlacer(), createPlan(1, 1, null), "regions = 'mars'"))
+        assertThatThrownBy(() -> ring.placeQuery(ring.createPlacer(), createPlan(1, 1, null), createOptions(2, "mars")))
                 .hasMessageContaining("'mars'");
     }
 
@@ -114,9 +116,9 @@ class QueryPlacerTest {
     void smallClusterUsesDifferentNodesAndRegionsWhereItCan(
             int regionCount, int nodesPerRegion, int expectedRegionCount) {
         PlacementFixture small = new PlacementFixture(regionCount, nodesPerRegion);
-        for (String placement : List.of("fused", "staged", "scattered")) {
+        for (Placement placement : Placement.values()) {
             for (QueryEntry.StageAssignment stage : small.placeQuery(
-                            small.createPlacer(), createPlan(8, 2, null), "placement = '" + placement + "'")
+                            small.createPlacer(), createPlan(8, 2, null), createOptions(placement))
                     .stages()) {
                 for (List<String> replicas : stage.replicasByPartition()) {
                     assertThat(replicas)
@@ -141,7 +143,9 @@ class QueryPlacerTest {
         for (int query = 0; query < 200; query++) {
             boolean staged = query >= 170;
             Assignment assignment = fixture.placeQuery(
-                    placer, createPlan(staged ? 8 : 1, 1, null), staged ? "placement = 'staged'" : "replicas = 2");
+                    placer,
+                    createPlan(staged ? 8 : 1, 1, null),
+                    createOptions(staged ? Placement.STAGED : Placement.FUSED));
             scanConsumers.addAll(
                     assignment.stages().getFirst().replicasByPartition().getFirst());
             for (int stage = 0; stage < assignment.stages().size(); stage++) {
@@ -168,7 +172,7 @@ class QueryPlacerTest {
                 id.toString(),
                 new PartitionEntry(id, 1, List.of("r02-n01", "r02-n02", "r04-n01")));
         Assignment assignment =
-                ring.placeQuery(ring.createPlacer("r04-n02"), createPlan(1, 1, null), "regions = 'r02, r04'");
+                ring.placeQuery(ring.createPlacer("r04-n02"), createPlan(1, 1, null), createOptions(2, "r02", "r04"));
         assertThat(assignment.stages().getFirst().replicasByPartition().getFirst())
                 .containsExactly("r02-n03", "r04-n03");
     }

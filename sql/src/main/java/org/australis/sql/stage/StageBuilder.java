@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.logical.Lists;
-import org.australis.sql.statement.Placement;
 import org.australis.sql.statement.PlannerOptions;
 import org.australis.sql.time.TimeAnalysis;
 

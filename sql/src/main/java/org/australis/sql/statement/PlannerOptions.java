@@ -1,5 +1,7 @@
 package org.australis.sql.statement;
 
+import org.australis.engine.plan.Placement;
+
 /**
  * The options that shape a plan. They change neither its rows nor their result times.
  *

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Placement;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
 import org.australis.sql.syntax.Token;

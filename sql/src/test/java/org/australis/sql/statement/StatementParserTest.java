@@ -16,6 +16,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Placement;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
 import org.junit.jupiter.api.Test;

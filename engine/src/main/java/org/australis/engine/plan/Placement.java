@@ -1,4 +1,4 @@
-package org.australis.sql.statement;
+package org.australis.engine.plan;
 
 /** How a query's operators are divided into stages. */
 public enum Placement {
