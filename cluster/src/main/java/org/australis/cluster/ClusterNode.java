@@ -3,6 +3,7 @@ package org.australis.cluster;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.australis.cluster.admin.AdminService;
 import org.australis.cluster.admin.QueryRecoverer;
@@ -125,7 +126,11 @@ public final class ClusterNode {
     }
 
     public List<WorkMeter.Total> listWorkTotals() {
-        return fragments.listWorkTotals();
+        return fragments.getWorkMeter().listTotals();
+    }
+
+    public void setStepListener(Consumer<WorkMeter.Step> listener) {
+        fragments.getWorkMeter().setStepListener(listener);
     }
 
     private ReplicaReport createReplicaReport(boolean isVoting) {

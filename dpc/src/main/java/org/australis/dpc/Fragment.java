@@ -336,7 +336,7 @@ public final class Fragment {
                 case TENTATIVE -> WorkMeter.Purpose.TENTATIVE;
                 default -> WorkMeter.Purpose.REVISION;
             };
-            meter.recordStep(backlog == Backlog.SKIP, purpose, step.getRowCount());
+            meter.recordStep(step.describeWork(backlog == Backlog.SKIP, purpose));
             runner.runStep(step, backgroundSlot, turns.findTimeoutNanos(work), this);
         }
 

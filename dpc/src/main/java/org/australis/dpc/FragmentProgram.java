@@ -8,6 +8,7 @@ import org.australis.protocol.feed.MissingInput;
 /**
  * What a fragment computes. Its pipelines share mutable state, so they must not run concurrently.
  *
+ * @param name distinguishes the scans and fragments of a node in measurements
  * @param start the start of the query's input; earlier input is never read
  * @param lookback how far back input can affect output, or {@code Timestamps.END}
  * @param identity names this fragment in output that is tentative only because its stable lane is behind
@@ -15,6 +16,7 @@ import org.australis.protocol.feed.MissingInput;
  * @param outputKeys the columns whose hash selects one of the {@code outputCount} partitions of the consuming stage
  */
 public record FragmentProgram(
+        String name,
         PipelineFactory factory,
         long start,
         long lookback,

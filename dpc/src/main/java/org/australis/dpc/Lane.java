@@ -6,6 +6,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
+import org.australis.protocol.admin.WorkMeter;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -174,6 +175,11 @@ public final class Lane {
                 rowCount += batch.rows().rowCount();
             }
             return rowCount;
+        }
+
+        public WorkMeter.Step describeWork(boolean isScan, WorkMeter.Purpose purpose) {
+            return new WorkMeter.Step(
+                    program.name(), isScan, purpose, from < outputFrom ? to : from, to, getRowCount());
         }
 
         /** Any thread may call it. */

@@ -123,6 +123,7 @@ class FragmentTest {
                 List.of(),
                 List.of(count));
         FragmentProgram program = new FragmentProgram(
+                "test",
                 PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20)),
                 0,
                 SECOND,

@@ -90,6 +90,7 @@ class LaneTest {
                 List.of(),
                 List.of(count));
         FragmentProgram program = new FragmentProgram(
+                "test",
                 PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20)),
                 0,
                 SECOND,

@@ -159,6 +159,9 @@ final class DeployedQuery {
     /** Returns a program that shares no mutable state with any other, so that it can run on any thread. */
     FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
         return new FragmentProgram(
+                step.scan()
+                        ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
+                        : identity.fragment(),
                 createFactory(step),
                 entry.computeInputStart(step),
                 getStep(step).lookback(),

@@ -102,8 +102,8 @@ public final class FragmentHost {
                 .toList();
     }
 
-    public List<WorkMeter.Total> listWorkTotals() {
-        return resources.meter().listTotals();
+    public WorkMeter getWorkMeter() {
+        return resources.meter();
     }
 
     @Nullable

@@ -102,7 +102,7 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         long stableFrontier = getInput().getUnion().getStableFrontier();
         boolean isStableStep = isStable && lane.getCursor() < stableFrontier;
         Lane.Step step = lane.prepareStep(input, stepLimit, stableFrontier);
-        meter.recordStep(true, WorkMeter.Purpose.RECOMPUTATION, step.getRowCount());
+        meter.recordStep(step.describeWork(true, WorkMeter.Purpose.RECOMPUTATION));
         Futures.addCallbacks(
                 scheduler.offloadInBackground(() -> Optional.ofNullable(step.computeOutput(true))
                         .map(bucket -> bucket.segments().get(output))),

@@ -166,6 +166,7 @@ final class ScanFixture implements FragmentOutput {
         input = new ScanInput(environment, key, store.getView(), this::restartScan);
         input.start();
         FragmentProgram program = new FragmentProgram(
+                "test",
                 PipelineCompiler.compile(PLAN, new PipelineOptions(0, Map.of(), 1 << 20)),
                 0,
                 lookback,
