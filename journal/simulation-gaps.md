@@ -76,7 +76,16 @@ Seed 4021183 reported a lost stable row, and the simulated source was wrong. The
 clock, 20.506 s. `RESUME` returned at 20.597 s, and the source then sent a row dated 20.500 s. The primary refused it as abandoned, as documented, but the
 reference counted it. The source now waits one tick if another is ahead, and CI runs that seed.
 
-**Seed 6310198 is a real loss, and is open.** A query was dropped at 46.5 s, with its replicas at 46.3 and 46.4 s. Subscribers had the three stable rows between.
+**Seed 6310198 was a real loss.** A query was dropped at 46.5 s, with its replicas at 46.3 and 46.4 s. Subscribers had the three stable rows between.
 The shorter replica had not copied them when the longer one's block was damaged at 57 s, during a storm; a dropped replica asks every 10 s. It later
-copied the state with the hole. A shorter period would only narrow the window. Either the shorter replica must compute on to its peers' end, or a dropped
-version must be recomputed from the retained input. The reader's error also names the retention, and not the damage.
+copied the state with the hole. The cause is that a drop released the input at once, while a running query keeps it until every replica has a checkpoint.
+
+| Option | Verdict |
+|---|---|
+| Copy more often | It only narrows the window. |
+| Recompute the dropped version as a successor | The input may be trimmed by then. |
+| End the record before the hole | It discards delivered rows, and in a split that can be minutes of them. |
+| Run on until an earlier run's output must have been passed | An expensive query that is far behind would never stop. |
+| Keep the input until all replicas are durable at the furthest reported frontier (`DrainEntry`) | Chosen. `DroppedRecordTest` erases the leading replica's disk. |
+
+The end is not known until a replica reports it. If the leading replica loses its tail before that, the record is a shorter prefix than a subscriber saw.

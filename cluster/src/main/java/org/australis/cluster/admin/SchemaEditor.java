@@ -3,7 +3,9 @@ package org.australis.cluster.admin;
 import java.util.List;
 import org.australis.cluster.catalog.CatalogKind;
 import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.cluster.metadata.DrainEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.cluster.metadata.QueryFailures;
 import org.australis.cluster.metadata.QueryIdentityEntry;
 import org.australis.cluster.metadata.ReferenceTableEntry;
 import org.australis.cluster.metadata.TableEntry;
@@ -12,6 +14,7 @@ import org.australis.cluster.metadata.ViewEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.AustralisException.Code;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.ViewDescription;
 import org.australis.sql.statement.Statement;
@@ -90,11 +93,21 @@ final class SchemaEditor {
         }
         List<QueryEntry> versions = query.listVersions(draft.getSnapshot());
         if (drop.purge()) {
-            versions.forEach(version -> draft.deleteEntry(QueryEntry.KIND, version.name()));
+            for (QueryEntry version : versions) {
+                draft.deleteEntry(QueryEntry.KIND, version.name());
+                draft.deleteEntry(DrainEntry.KIND, Long.toString(version.id()));
+            }
             draft.deleteEntry(QueryIdentityEntry.KIND, drop.name());
             return "dropped query " + drop.name() + " and purged its record";
         }
-        versions.forEach(version -> draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped()));
+        for (QueryEntry version : versions) {
+            if (!version.dropped()
+                    && QueryFailures.read(draft.getSnapshot(), version).findQueryFailure() == null) {
+                DrainEntry drain = new DrainEntry(version.id(), Timestamps.BEGINNING, false);
+                draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
+            }
+            draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
+        }
         return "dropped query " + drop.name() + "; its record is kept";
     }
 

@@ -9,6 +9,7 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.ingest.RetentionClock;
+import org.australis.cluster.metadata.DrainEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Marks a replaced version as dropped once every replica of its record is durable up to the boundary, which releases its
- * input and its earlier stages. It deletes the version when the retention of a later one has passed it.
+ * input and its earlier stages. It ends the drain of a dropped query in the same way. It deletes the version when the retention of a later one has passed it.
  */
 public final class VersionCleaner {
     private static final Logger LOG = LoggerFactory.getLogger(VersionCleaner.class);
@@ -77,10 +78,15 @@ public final class VersionCleaner {
     private CompletableFuture<Boolean> cleanVersion(
             CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs) {
         Transaction transaction = Transaction.create();
+        DrainEntry drain = DrainEntry.find(snapshot, version);
+        if (drain != null) {
+            DrainPlanner.planChange(version, drain, outputs, transaction);
+            transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
+        }
         if (!version.dropped()
                 && version.span().to() != Timestamps.END
                 && outputs.stream()
-                                .filter(output -> isComplete(version, output))
+                                .filter(output -> DrainPlanner.isDurable(version, output, Timestamps.END))
                                 .count()
                         == version.listOutputNodes().size()) {
             transaction.put(QueryEntry.KIND, version.name(), version.markDropped());
@@ -88,17 +94,15 @@ public final class VersionCleaner {
         if (outputs.stream().anyMatch(output -> hasExpiredStart(version, output))) {
             version.listVersions(snapshot).stream()
                     .filter(earlier -> earlier.id() < version.id())
-                    .forEach(earlier -> transaction.delete(QueryEntry.KIND, earlier.name()));
+                    .forEach(earlier -> {
+                        transaction.delete(QueryEntry.KIND, earlier.name());
+                        transaction.delete(DrainEntry.KIND, Long.toString(earlier.id()));
+                    });
         }
         transaction.requireUnchanged(snapshot, QueryEntry.KIND, version.name());
         return transaction.puts().isEmpty() && transaction.deletes().isEmpty()
                 ? CompletableFuture.completedFuture(false)
                 : catalog.submit(transaction);
-    }
-
-    private static boolean isComplete(QueryEntry version, FragmentStatus output) {
-        return Math.max(output.checkpointTime(), version.computeRecordStart())
-                >= version.span().to();
     }
 
     private boolean hasExpiredStart(QueryEntry version, FragmentStatus output) {
@@ -112,10 +116,11 @@ public final class VersionCleaner {
 
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
         return snapshot.list(QueryEntry.KIND).stream()
-                .filter(version -> !version.dropped())
-                .filter(version -> version.span().to() != Timestamps.END
-                        || (version.retentionNanos() != Timestamps.END
-                                && version.listVersions(snapshot).size() > 1))
+                .filter(version -> version.dropped()
+                        ? DrainEntry.find(snapshot, version) != null
+                        : version.span().to() != Timestamps.END
+                                || (version.retentionNanos() != Timestamps.END
+                                        && version.listVersions(snapshot).size() > 1))
                 .toList();
     }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.australis.cluster.catalog.Catalog;
+import org.australis.cluster.metadata.DrainEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
@@ -26,6 +27,7 @@ import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
 
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 final class DeployedQuery {
@@ -37,6 +39,7 @@ final class DeployedQuery {
     private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
     private QueryEntry entry;
     private QueryFailures failures;
+    private @Nullable DrainEntry drain;
 
     DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities) {
         this.capacities = capacities;
@@ -53,6 +56,7 @@ final class DeployedQuery {
     void update(QueryEntry newEntry) {
         entry = newEntry;
         failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
+        drain = DrainEntry.find(catalog.getSnapshot(), newEntry);
     }
 
     QueryFailures getFailures() {
@@ -61,7 +65,26 @@ final class DeployedQuery {
 
     /** Returns whether the query computes output, and so needs input. */
     boolean isRunning() {
-        return !entry.dropped() && failures.findQueryFailure() == null;
+        return (!entry.dropped() || drain != null) && failures.findQueryFailure() == null;
+    }
+
+    /** Returns whether a dropped query's record may still be extended to the frontier of another replica. */
+    boolean isEndOpen() {
+        return drain != null && !drain.isEndFinal();
+    }
+
+    /** Returns the time beyond which a stage computes no stable output. */
+    long findOutputEnd(int stage) {
+        if (!entry.dropped() || (drain != null && stage < entry.stages().size() - 1)) {
+            return entry.span().to();
+        }
+        return drain == null
+                ? Timestamps.BEGINNING
+                : Math.min(drain.end(), entry.span().to());
+    }
+
+    int findFirstHostedStage() {
+        return drain == null ? entry.findFirstHostedStage() : 0;
     }
 
     QueryPlan.Scan getScan(int scan) {

@@ -153,9 +153,10 @@ public final class FragmentHost {
         assignedFragments.clear();
         for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
             queryIds.add(entry.id());
-            queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities()))
-                    .update(entry);
-            collectAssignments(entry);
+            DeployedQuery query =
+                    queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities()));
+            query.update(entry);
+            collectAssignments(query);
         }
         queries.keySet().retainAll(queryIds);
         consumerCheckpoints.retainQueries(queryIds);
@@ -177,8 +178,9 @@ public final class FragmentHost {
         }
     }
 
-    private void collectAssignments(QueryEntry entry) {
-        for (int stage = entry.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
+    private void collectAssignments(DeployedQuery query) {
+        QueryEntry entry = query.getEntry();
+        for (int stage = query.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
             List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
             for (int partition = 0; partition < replicasByPartition.size(); partition++) {
                 if (replicasByPartition.get(partition).contains(endpoint.name())) {

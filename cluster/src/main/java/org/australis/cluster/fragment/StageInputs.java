@@ -257,7 +257,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
 
     @Override
     public long getStableLimit() {
-        return emptyScans.isEmpty() ? query.getEntry().span().to() : start;
+        return emptyScans.isEmpty() ? query.findOutputEnd(id.stage()) : start;
     }
 
     @Override

@@ -114,9 +114,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (closed) {
             return;
         }
-        if (query.getEntry().dropped()) {
-            stop(describeDrop(), true);
-            finishComputing();
+        if (stopAtDropEnd()) {
             return;
         }
         FailureEntry recorded = failures.findFailure(query, id);
@@ -151,7 +149,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     void poll() {
-        stopAtSpanEnd();
+        if (inputs == null || !stopAtDropEnd()) {
+            stopAtSpanEnd();
+        }
         StageInputs currentInputs = inputs;
         if (currentInputs != null) {
             currentInputs.poll();
@@ -259,7 +259,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** Stops waiting for a peer's redo. Returns false if this replica cannot get the input for its own. */
     boolean tryResumeRedo() {
-        if (query.getEntry().dropped() || (inputs != null && inputs.isTrimmedEverywhere())) {
+        if ((query.getEntry().dropped() && (isFinished || !query.isRunning()))
+                || (inputs != null && inputs.isTrimmedEverywhere())) {
             return false;
         }
         if (backlog != null) {
@@ -429,6 +430,18 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         return true;
     }
 
+    /** Stops computing if the query is dropped and no peer is known to be ahead. Returns whether so. */
+    private boolean stopAtDropEnd() {
+        if (!query.getEntry().dropped() || (!isFinished && getLoggedFrontier() < query.findOutputEnd(id.stage()))) {
+            return false;
+        }
+        stop(describeDrop(), true);
+        if (!query.isEndOpen()) {
+            finishComputing();
+        }
+        return true;
+    }
+
     /** No input follows, so the last checkpoint needs only the end of the output. */
     private void finishComputing() {
         closeInputs();
@@ -457,7 +470,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private void fail(FailureEntry.Cause cause, String reason, long retainedFrom) {
-        if (!query.getEntry().dropped()) {
+        if (query.getEntry().dropped()) {
+            finishComputing();
+        } else {
             failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal, retainedFrom);
         }
         applyCatalog();

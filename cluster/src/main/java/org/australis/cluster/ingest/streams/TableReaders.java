@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.ingest.NewStream;
+import org.australis.cluster.metadata.DrainEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.schema.TableDefinition;
@@ -20,7 +21,7 @@ record TableReaders(TableDefinition table, List<QueryEntry> queries) {
         return new TableReaders(
                 table,
                 snapshot.list(QueryEntry.KIND).stream()
-                        .filter(query -> !query.dropped()
+                        .filter(query -> (!query.dropped() || DrainEntry.find(snapshot, query) != null)
                                 && query.plan().scans().stream()
                                         .anyMatch(scan -> scan.table().equals(table.name())))
                         .toList());
