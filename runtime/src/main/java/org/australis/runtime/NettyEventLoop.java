@@ -73,6 +73,11 @@ final class NettyEventLoop implements Scheduler {
     private boolean backgroundPaused;
     private long nextWakeUpNanos;
     private long coalescingResumeNanos;
+    /** The start of the last poll of the sockets, and of the last one whose events have all run. */
+    private long lastPollNanos;
+
+    private long drainedPollNanos;
+
     private final AtomicInteger offloadedCount = new AtomicInteger();
     private volatile boolean stopRequested;
     private volatile @Nullable Throwable failure;
@@ -87,6 +92,7 @@ final class NettyEventLoop implements Scheduler {
         backgroundWorkers = new BackgroundWorkers(name + "-backlog", clock);
         stepWorkers = new StepWorkers(name);
         backgroundPacer = new BackgroundPacer(clock);
+        drainedPollNanos = clock.monotonicNanos();
     }
 
     void start() {
@@ -183,6 +189,11 @@ final class NettyEventLoop implements Scheduler {
     }
 
     @Override
+    public long getNetworkLagNanos() {
+        return clock.monotonicNanos() - drainedPollNanos;
+    }
+
+    @Override
     public Timer scheduleRepeatedly(long periodNanos, Runnable task) {
         return new RepeatingTimer(
                 this,
@@ -267,6 +278,7 @@ final class NettyEventLoop implements Scheduler {
             ioLoop.runNonBlockingTasks(0);
             return;
         }
+        lastPollNanos = clock.monotonicNanos();
         if (!tasks.isEmpty() || !computations.isEmpty() || (!backgroundTasks.isEmpty() && !backgroundPaused)) {
             ioLoop.runNow();
             return;
@@ -326,6 +338,9 @@ final class NettyEventLoop implements Scheduler {
             // The cap keeps one pause of the process from ending the phase.
             workNanos += Math.min(nowNanos - previousNanos, 2 * SLICE_NANOS);
             previousNanos = nowNanos;
+        }
+        if (networkEvents.isEmpty()) {
+            drainedPollNanos = lastPollNanos;
         }
     }
 

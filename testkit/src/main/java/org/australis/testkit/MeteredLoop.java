@@ -49,6 +49,9 @@ final class MeteredLoop {
     private long nextSequence;
     private long taskNanos;
     private long totalCpuNanos;
+    /** The arrival times of the network events that have not run, in order. */
+    private final Queue<Long> arrivalTimes = new ArrayDeque<>();
+
     private long lastBackgroundTime;
     private long backgroundResumeTime;
     private long stallToleranceNanos = MAX_STALL_TOLERANCE_NANOS;
@@ -64,7 +67,19 @@ final class MeteredLoop {
     }
 
     void addEvent(EventQueue.Event event) {
-        addTo(event.isNetworkEvent() ? unpolledEvents : dueTimers, event::run);
+        if (!event.isNetworkEvent()) {
+            addTo(dueTimers, event::run);
+            return;
+        }
+        arrivalTimes.add(events.getTime());
+        addTo(unpolledEvents, () -> {
+            event.run();
+            arrivalTimes.remove();
+        });
+    }
+
+    long getNetworkLagNanos() {
+        return arrivalTimes.isEmpty() ? 0 : events.getTime() - arrivalTimes.element();
     }
 
     void addTask(Runnable task) {

@@ -31,6 +31,7 @@ final class SimulatedScheduler implements Scheduler {
     private long nextBackgroundSequence;
     private long backgroundStartTime;
     private int workerSlowdown = 1;
+    private long pauseTime = Long.MAX_VALUE;
     private boolean paused;
     private boolean stopped;
     private @Nullable MeteredLoop meteredLoop;
@@ -74,6 +75,11 @@ final class SimulatedScheduler implements Scheduler {
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
         return events.add(delayNanos, this, false, task);
+    }
+
+    @Override
+    public long getNetworkLagNanos() {
+        return meteredLoop != null ? meteredLoop.getNetworkLagNanos() : Math.max(0, events.getTime() - pauseTime);
     }
 
     @Override
@@ -187,6 +193,7 @@ final class SimulatedScheduler implements Scheduler {
 
     void pause() {
         paused = true;
+        pauseTime = Math.min(pauseTime, events.getTime());
         if (meteredLoop != null) {
             meteredLoop.pause();
         }
@@ -212,6 +219,7 @@ final class SimulatedScheduler implements Scheduler {
         deferredEvents.clear();
         overdueEvents.sort(Comparator.comparing(EventQueue.Event::isNetworkEvent));
         overdueEvents.forEach(this::dispatch);
+        pauseTime = Long.MAX_VALUE;
         if (meteredLoop != null && !stopped) {
             meteredLoop.resume();
         }

@@ -3,6 +3,7 @@ package org.australis.client.source;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
@@ -20,11 +21,10 @@ final class MemberConnection {
     /** A member sends a frame at least every 100 ms. */
     private static final long MAX_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
 
-    private static final long MAX_RECEIPT_GAP_NANOS = 150 * Timestamps.MILLISECOND;
-    /** A longer round trip is a fault of the member or its link, however long it has lasted. */
-    private static final long MAX_ROUND_TRIP_NANOS = 300 * Timestamps.MILLISECOND;
-
     private static final long HEARTBEAT_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
+
+    /** A larger segment is bulk input, which reaches the backups only through the log. */
+    private static final int MAX_COPIED_BYTES = 1 << 20;
 
     /** Receives the events of both sessions. */
     interface Listener {
@@ -52,12 +52,10 @@ final class MemberConnection {
     private long backlogCreditBytes;
     private Term primaryTerm = Term.NONE;
     private @Nullable Term followedTerm;
-    private int awaitedReceiptCount;
+
     private int declaredStreamCount;
     private long nextHeartbeatNanos;
-    private long lastHedgedId;
-    /** The time of the last receipt, or of the first live segment after all receipts had arrived. */
-    private long lastProgressNanos;
+    private long lastCopiedId;
 
     MemberConnection(Endpoint endpoint, String name, String table, String region, Listener listener) {
         this.endpoint = endpoint;
@@ -83,18 +81,10 @@ final class MemberConnection {
         return followedTerm == null || followedTerm.equals(term);
     }
 
-    /** Returns whether neither the frames nor the receipts of the member have stopped. Late receipts are no failure. */
-    boolean isResponsive() {
-        return liveSession.getSilenceNanos() < MAX_SILENCE_NANOS
-                && (awaitedReceiptCount == 0
-                        || endpoint.monotonicNanos() - lastProgressNanos
-                                < MAX_RECEIPT_GAP_NANOS
-                                        + Math.min(liveSession.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS));
-    }
-
-    /** Returns whether the frames of this member are much longer in transit than those of {@code other}. */
-    boolean hasSlowerLinkThan(MemberConnection other) {
-        return other.isResponsive() && getExcessTransitNanos() - other.getExcessTransitNanos() > MAX_RECEIPT_GAP_NANOS;
+    /** Returns whether the member's frames arrive. Neither late receipts nor a delay of this process count. */
+    boolean isReachable() {
+        return liveSession.isOpen()
+                && liveSession.getSilenceNanos() - endpoint.scheduler().getNetworkLagNanos() < MAX_SILENCE_NANOS;
     }
 
     /** Sends a segment with its origin, or returns false for lack of credit. */
@@ -103,9 +93,7 @@ final class MemberConnection {
             return false;
         }
         liveSession.send(segment.createMessage(true)::write);
-        if (awaitedReceiptCount++ == 0) {
-            lastProgressNanos = endpoint.monotonicNanos();
-        }
+
         return true;
     }
 
@@ -134,10 +122,16 @@ final class MemberConnection {
         }
     }
 
-    /** Sends a live segment to this member as a second copy, unless it or a later one has been sent so. */
-    void hedgeSegment(PendingSegment segment) {
-        if (segment.id > lastHedgedId && trySendLive(segment)) {
-            lastHedgedId = segment.id;
+    /** Sends a copy of each of {@code liveSegments}, by id, that is later than the last copy, as far as credit allows. */
+    void sendCopies(NavigableMap<Long, PendingSegment> liveSegments) {
+        for (PendingSegment segment : liveSegments.tailMap(lastCopiedId, false).values()) {
+            if (!liveSession.isWritable()) {
+                return;
+            }
+            lastCopiedId = segment.id;
+            if (segment.getByteCount() <= MAX_COPIED_BYTES) {
+                liveSession.send(new SourceMessage.LiveCopy(segment.createMessage(true))::write);
+            }
         }
     }
 
@@ -160,13 +154,6 @@ final class MemberConnection {
         }
     }
 
-    /** A frame carries the time at which it was sent, so a busy member does not increase this. */
-    private long getExcessTransitNanos() {
-        return liveSession.getFrameAgeNanos()
-                - liveSession.getSilenceNanos()
-                - Math.min(liveSession.getRoundTripNanos(), MAX_ROUND_TRIP_NANOS) / 2;
-    }
-
     private final class Handler implements SessionHandler {
         private final boolean live;
 
@@ -186,10 +173,7 @@ final class MemberConnection {
             if (live && message instanceof MemberMessage.Status status) {
                 primaryTerm = status.primaryTerm();
                 followedTerm = status.followedTerm();
-            } else if (live && message instanceof MemberMessage.Receipt) {
-                awaitedReceiptCount--;
-                lastProgressNanos = endpoint.monotonicNanos();
-            } else if (message instanceof MemberMessage.Receipt && !backlogSizes.isEmpty()) {
+            } else if (!live && message instanceof MemberMessage.Receipt && !backlogSizes.isEmpty()) {
                 backlogBytes -= backlogSizes.removeFirst();
             } else if (message instanceof MemberMessage.Credit credit) {
                 backlogCreditBytes = credit.byteCount();
@@ -206,9 +190,9 @@ final class MemberConnection {
         public void onClose(Session session) {
             if (live) {
                 primaryTerm = Term.NONE;
-                awaitedReceiptCount = 0;
+
                 declaredStreamCount = 0;
-                lastHedgedId = 0;
+                lastCopiedId = 0;
             } else {
                 backlogSizes.clear();
                 backlogBytes = 0;

@@ -23,17 +23,15 @@ import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the segments of one region. Each goes to the primary, live ones first. While there is no responsive primary,
- * live segments also go to all other members. They always go to a member that
- * is cut off from the primary, since it may be the only one that some consumer reaches.
+ * Sends the segments of one region. Each goes to the primary, live ones first, and each live one also to every other
+ * home member, at all times. A remote member gets such copies only while no reachable home primary feeds it. Nothing
+ * is sent because a receipt or a commit is late. See journal/live-copies.md.
  */
 final class PartitionChannel implements MemberConnection.Listener {
     private static final long RESEND_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
     private static final long LONG_OUTAGE_NANOS = 10 * Timestamps.SECOND;
     /** After a long outage the queries need this long to catch up with live input. See journal/overload-recovery.md. */
     private static final long BACKLOG_DELAY_NANOS = 3 * Timestamps.SECOND;
-    /** A larger segment is bulk input. Its receipt is late because of its size, so a second copy would not help. */
-    private static final int MAX_HEDGED_BYTES = 1 << 20;
 
     private final Endpoint endpoint;
     private final String table;
@@ -77,10 +75,8 @@ final class PartitionChannel implements MemberConnection.Listener {
         addMembers(memberNames);
     }
 
-    boolean hasResponsivePrimary() {
-        return primary != null
-                && primary.isResponsive()
-                && members.values().stream().noneMatch(primary::hasSlowerLinkThan);
+    boolean hasReachablePrimary() {
+        return primary != null && primary.isReachable();
     }
 
     /** Connects to more nodes. Those that are not members say who is. */
@@ -125,10 +121,13 @@ final class PartitionChannel implements MemberConnection.Listener {
                 member.closeIdleBacklogSession();
             }
         }
-        MemberConnection target = hasResponsivePrimary() ? primary : findHedgeTarget();
-        if (target != null) {
-            target.sendHeartbeat(
-                    streams, !unsentSegments.isEmpty() || !sentSegments.isEmpty() || !commitTracker.isEmpty());
+        // Demand lets a remote member replace the home region, so only the member that should commit hears of it.
+        MemberConnection demandTarget = hasReachablePrimary() ? primary : findReachableBackup();
+        boolean isWaiting = !unsentSegments.isEmpty() || !sentSegments.isEmpty() || !commitTracker.isEmpty();
+        for (MemberConnection member : members.values()) {
+            if (member.equals(primary) || needsCopies(member)) {
+                member.sendHeartbeat(streams, isWaiting && member.equals(demandTarget));
+            }
         }
     }
 
@@ -263,19 +262,18 @@ final class PartitionChannel implements MemberConnection.Listener {
                 sendToPrimary(unsentSegments.headMap(firstLiveId, false), target::trySendBacklog);
             }
         }
-        // The failure of a remote primary would take a WAN round trip longer to detect.
-        boolean trustsPrimary = hasResponsivePrimary() && target != null && target.isInHomeRegion();
         for (MemberConnection member : members.values()) {
-            if (member.equals(target) || (trustsPrimary && member.mayFollow(primaryTerm)) || !member.isResponsive()) {
-                continue;
-            }
-            // A receipt does not show that the primary has passed the segment on, so those with one are hedged too.
-            for (PendingSegment segment : liveSegments.values()) {
-                if (segment.getByteCount() <= MAX_HEDGED_BYTES) {
-                    member.hedgeSegment(segment);
-                }
+            if (!member.equals(target) && needsCopies(member)) {
+                member.sendCopies(liveSegments);
             }
         }
+    }
+
+    /** The failure of a remote primary would take a WAN round trip longer to detect, so no member depends on one. */
+    private boolean needsCopies(MemberConnection backup) {
+        boolean isFedByPrimary =
+                primary != null && primary.isReachable() && primary.isInHomeRegion() && backup.mayFollow(primaryTerm);
+        return backup.isInHomeRegion() || (!isFedByPrimary && backup.isReachable());
     }
 
     private void sendToPrimary(NavigableMap<Long, PendingSegment> segments, Predicate<PendingSegment> sender) {
@@ -285,9 +283,9 @@ final class PartitionChannel implements MemberConnection.Listener {
         }
     }
 
-    private @Nullable MemberConnection findHedgeTarget() {
+    private @Nullable MemberConnection findReachableBackup() {
         return members.values().stream()
-                .filter(member -> !member.equals(primary) && member.isResponsive())
+                .filter(member -> !member.equals(primary) && member.isReachable())
                 .findFirst()
                 .orElse(null);
     }

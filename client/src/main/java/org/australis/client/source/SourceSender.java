@@ -235,7 +235,7 @@ public final class SourceSender {
     private void poll() {
         long now = endpoint.monotonicNanos();
         List.copyOf(channelsByRegion.values()).forEach(PartitionChannel::poll);
-        if (channelsByRegion.values().stream().allMatch(PartitionChannel::hasResponsivePrimary)) {
+        if (channelsByRegion.values().stream().allMatch(PartitionChannel::hasReachablePrimary)) {
             nextMemberRefreshNanos = now + MEMBER_REFRESH_NANOS;
         }
         if (pendingDescriptionCount < MAX_PENDING_DESCRIPTION_COUNT
@@ -277,7 +277,7 @@ public final class SourceSender {
             List.copyOf(pendingSegments.values()).forEach(segment -> segment.complete(error));
         }
         channelsByRegion.forEach((region, channel) -> {
-            if (!channel.hasResponsivePrimary()) {
+            if (!channel.hasReachablePrimary()) {
                 channel.addMembers(listMembers(region));
             }
         });

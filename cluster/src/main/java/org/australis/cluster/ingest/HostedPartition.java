@@ -5,13 +5,10 @@ import org.australis.cluster.catalog.Catalog;
 import org.australis.cluster.ingest.admission.ClockGuard;
 import org.australis.cluster.ingest.admission.Sequencer;
 import org.australis.cluster.ingest.admission.SourceGateway;
-import org.australis.cluster.ingest.log.EncodedEntry;
-import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.replication.EpochGuard;
 import org.australis.cluster.ingest.replication.Member;
 import org.australis.cluster.ingest.replication.Primary;
 import org.australis.cluster.ingest.store.PartitionStore;
-import org.australis.cluster.ingest.store.SegmentRows;
 import org.australis.cluster.ingest.streams.CatalogReconciler;
 import org.australis.cluster.ingest.streams.PauseFiller;
 import org.australis.cluster.ingest.streams.StreamCoordinator;
@@ -106,6 +103,7 @@ final class HostedPartition implements Member.Listener {
             }
             member.poll();
             gateway.updateIsolation();
+            gateway.recordSourceFrames();
             gateway.resumeBacklog();
             Primary primary = member.getPrimary();
             if (primary != null) {
@@ -133,21 +131,6 @@ final class HostedPartition implements Member.Listener {
     @Override
     public void onRoleChange() {
         gateway.announceStatus();
-    }
-
-    @Override
-    public void onOffer(EncodedEntry entry, long originNanos) {
-        Primary primary = member.getPrimary();
-        if (primary != null
-                && entry.entry() instanceof LogEntry.Segment segment
-                && segment.streams().length()
-                        <= store.getCommitted().getStreams().size()
-                && !store.getLogged()
-                        .findGaps(segment.streams(), segment.from(), segment.to())
-                        .isEmpty()) {
-            // The source learns of a refusal when it sends the segment to the primary itself.
-            sequencer.admit(primary, SegmentRows.decode(entry), originNanos);
-        }
     }
 
     /** ALTER TABLE can change the option. */

@@ -30,7 +30,10 @@ public interface PartitionView {
 
         boolean isPaused();
 
-        /** Returns whether the stream is paused or closed, or its source has shown a sign of life in the last 500 ms. */
+        /**
+         * Returns whether the stream is paused or closed, or its source has shown a sign of life in the last 500 ms of
+         * network input that this process has handled. So a busy or paused member does not report a source as absent.
+         */
         boolean isSourceResponsive();
     }
 

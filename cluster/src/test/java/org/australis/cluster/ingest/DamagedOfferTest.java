@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.BitSet;
+import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.ingest.store.SegmentRows;
@@ -29,6 +30,13 @@ class DamagedOfferTest {
                         .encoded(),
                 PartitionView.NO_ORIGIN);
         SimulatedDisk disk = backup.getDisk();
+        // Later offers push it out of memory.
+        long usedBytes = disk.getUsedBytes();
+        for (long time = from + 60 * SECOND; disk.getUsedBytes() == usedBytes; time++) {
+            store.offer(
+                    EncodedEntry.encode(LogEntry.Segment.createEmpty(streams, time, time + 1, false)),
+                    PartitionView.NO_ORIGIN);
+        }
         disk.listFiles().stream()
                 .filter(path -> path.contains("/offers/"))
                 .forEach(path -> disk.corruptFile(path, disk.getFileSize(path) - 1));

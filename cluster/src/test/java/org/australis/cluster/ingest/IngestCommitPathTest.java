@@ -16,11 +16,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The priority and the cost of commits. A segment is transmitted three times: to the primary and to two backups. */
+/**
+ * The priority and the cost of commits. A segment is transmitted four times: by the source to both home members,
+ * and by the primary to two backups.
+ */
 class IngestCommitPathTest {
     private static final long FRESHNESS_BOUND = 300 * MILLISECOND;
     /** Allows for headers, heartbeats and the segments of the second in which a fault begins or ends. */
-    private static final double MAX_TRANSMISSION_COUNT = 3.3;
+    private static final double MAX_TRANSMISSION_COUNT = 4.3;
 
     private static final int ROWS_PER_SEGMENT = 4000;
 
@@ -42,7 +45,7 @@ class IngestCommitPathTest {
     }
 
     @Test
-    void transmitsEachSegmentThreeTimesWhileABacklogCommitsOverASlowLink() {
+    void transmitsEachSegmentAtMostFourTimesWhileABacklogCommitsOverASlowLink() {
         startSource();
         cluster.network.isolate(site.endpoint.name());
         cluster.world.runFor(10 * SECOND);
@@ -98,7 +101,7 @@ class IngestCommitPathTest {
         List<FreshnessProbe> probes = createProbes();
         cluster.world.runFor(3 * SECOND);
 
-        long liveBytes = 3 * (inputBytes - startInputBytes);
+        long liveBytes = 4 * (inputBytes - startInputBytes);
         assertThat(cluster.network.getByteCount() - startBytes - liveBytes).isLessThan(backlogBytes);
         probes.forEach(probe -> probe.verify(FRESHNESS_BOUND));
         listMembers().forEach(member -> member.getDisk().releaseSyncs());

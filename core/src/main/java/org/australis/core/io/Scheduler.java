@@ -29,6 +29,14 @@ public interface Scheduler {
 
     Timer schedule(long delayNanos, Runnable task);
 
+    /**
+     * Returns for how long network input may have been waiting for this loop, because the process is busy or was paused.
+     * That part of a peer's silence says nothing about the peer.
+     */
+    default long getNetworkLagNanos() {
+        return 0;
+    }
+
     /** Runs a task after each {@code periodNanos} until the timer is cancelled. Missed runs are not made up. */
     default Timer scheduleRepeatedly(long periodNanos, Runnable task) {
         return new RepeatingTimer(this, () -> periodNanos, task);

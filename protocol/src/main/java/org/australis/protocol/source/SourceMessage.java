@@ -16,7 +16,8 @@ public sealed interface SourceMessage {
     enum Type {
         HELLO,
         SEGMENT,
-        HEARTBEAT
+        HEARTBEAT,
+        LIVE_COPY
     }
 
     void write(WireWriter writer);
@@ -24,15 +25,8 @@ public sealed interface SourceMessage {
     static SourceMessage read(WireReader reader) {
         return switch (reader.readEnum(Type.values())) {
             case HELLO -> new Hello(reader.readString(), reader.readString(), reader.readBoolean());
-            case SEGMENT ->
-                new Segment(
-                        reader.readVarLong(),
-                        reader.readList(WireReader::readString),
-                        reader.readLong(),
-                        reader.readLong(),
-                        reader.readLong(),
-                        reader.readBytes(),
-                        reader.readBoolean());
+            case SEGMENT -> Segment.readFields(reader);
+            case LIVE_COPY -> new LiveCopy(Segment.readFields(reader));
             case HEARTBEAT ->
                 new Heartbeat(reader.readList(WireReader::readString), reader.readBoolean(), reader.readLong());
         };
@@ -68,6 +62,17 @@ public sealed interface SourceMessage {
         private static final int OVERHEAD_BYTES = 256;
         private static final int STREAM_OVERHEAD_BYTES = 48;
 
+        private static Segment readFields(WireReader reader) {
+            return new Segment(
+                    reader.readVarLong(),
+                    reader.readList(WireReader::readString),
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.readLong(),
+                    reader.readBytes(),
+                    reader.readBoolean());
+        }
+
         /** Returns the heap that the decoded message takes. */
         public int estimateMemoryBytes() {
             return OVERHEAD_BYTES
@@ -80,6 +85,10 @@ public sealed interface SourceMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.SEGMENT);
+            writeFields(writer);
+        }
+
+        private void writeFields(WireWriter writer) {
             writer.writeVarLong(id);
             writer.writeList(streams, WireWriter::writeString);
             writer.writeLong(from);
@@ -87,6 +96,15 @@ public sealed interface SourceMessage {
             writer.writeLong(originNanos);
             writer.writeBytes(rows);
             writer.writeBoolean(toleratesPause);
+        }
+    }
+
+    /** A live segment for a member other than the primary, which makes it readable. It is not logged and gets no receipt. */
+    record LiveCopy(Segment segment) implements SourceMessage {
+        @Override
+        public void write(WireWriter writer) {
+            writer.writeEnum(Type.LIVE_COPY);
+            segment.writeFields(writer);
         }
     }
 

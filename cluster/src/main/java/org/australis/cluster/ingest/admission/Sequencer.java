@@ -37,9 +37,7 @@ public final class Sequencer {
         PartitionState logged = store.getLogged();
         LogEntry.Segment segment = source.segment();
         AustralisException trimmedOutcome = null;
-        for (StreamSpan overlap : StreamSpan.collect(
-                segment.streams(),
-                stream -> logged.getStream(stream).getCoverage().intersect(segment.from(), segment.to()))) {
+        for (StreamSpan overlap : listOverlaps(segment)) {
             AustralisException refusal = compareOverlap(source, overlap);
             if (refusal != null && refusal.code() == AustralisException.Code.TRIMMED) {
                 trimmedOutcome = refusal;
@@ -59,6 +57,24 @@ public final class Sequencer {
             primary.append(piece.encoded(), piece.rows(), originNanos);
         }
         return trimmedOutcome;
+    }
+
+    /** Returns whether the local log has no conflict with a segment: no other rows, and no paused stream in a gap. */
+    boolean isAdmissible(SegmentRows source) {
+        PartitionState logged = member.getStore().getLogged();
+        LogEntry.Segment segment = source.segment();
+        return listOverlaps(segment).stream().allMatch(overlap -> compareOverlap(source, overlap) == null)
+                && segment.streams().stream()
+                        .mapToObj(logged::getStream)
+                        .noneMatch(stream -> stream.getState() == StreamState.PAUSED
+                                && !stream.getCoverage().contains(segment.from(), segment.to()));
+    }
+
+    private List<StreamSpan> listOverlaps(LogEntry.Segment segment) {
+        PartitionState logged = member.getStore().getLogged();
+        return StreamSpan.collect(
+                segment.streams(),
+                index -> logged.getStream(index).getCoverage().intersect(segment.from(), segment.to()));
     }
 
     private @Nullable AustralisException checkGap(Primary primary, LogEntry.Segment segment, StreamSpan gap) {

@@ -63,6 +63,11 @@ public final class SourceAcceptor implements SessionHandler {
                     session.send(new MemberMessage.Receipt(segment.id(), null, isDeferred ? null : refusal)::write);
                 }
             }
+            case SourceMessage.LiveCopy copy -> {
+                if (authorizer.findRefusal(id.table(), copy.segment().streams()) == null) {
+                    gateway.handleCopy(session, copy.segment());
+                }
+            }
             case SourceMessage.Heartbeat heartbeat ->
                 gateway.handleHeartbeat(
                         session,

@@ -22,6 +22,7 @@ import org.australis.protocol.source.LogPosition;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +61,12 @@ public final class SourceGateway {
             followedTerm = member.getFollowedTerm();
             announceStatus();
         }
+    }
+
+    /** Counts any frame as a sign of life, since a source's heartbeats may wait behind its segments. */
+    public void recordSourceFrames() {
+        watchers.forEach((session, watcher) ->
+                member.getStore().getView().recordSourceActivity(watcher.streams, session.getSilenceNanos()));
     }
 
     /** Tells each source about the replica set and this member's role. */
@@ -146,11 +153,53 @@ public final class SourceGateway {
         }
     }
 
+    /** Makes a live segment readable ahead of the log, unless the primary will refuse it as far as this member can tell. */
+    void handleCopy(Session session, SourceMessage.Segment message) {
+        BitSet streams = findStreams(message);
+        if (streams == null || !member.isMember() || message.originNanos() == SourceMessage.NO_ORIGIN) {
+            return;
+        }
+        member.recordSourceActivity(streams);
+        PartitionStore store = member.getStore();
+        try {
+            if (store.getView().isReceived(streams, message.from(), message.to())) {
+                return;
+            }
+            SegmentRows segment = SegmentValidator.validate(store.getColumns(), streams, message);
+            SegmentRows part = clockGuard.admitSegment(session.getPeerName(), segment)
+                    ? SegmentSelection.selectPart(store, segment, message.toleratesPause())
+                            .segment()
+                    : null;
+            if (part != null && sequencer.isAdmissible(part)) {
+                member.storeOffer(part.encoded(), part.rows(), session.toLocalNanos(message.originNanos()));
+            }
+        } catch (AustralisException refusal) {
+            LOG.debug(
+                    "Ignoring a copy for {}, which the primary answers: {}",
+                    member.getEntry().id(),
+                    refusal.getMessage());
+        } catch (UncheckedIOException exception) {
+            LOG.warn("Cannot store a copy for {}: {}", member.getEntry().id(), exception.getMessage());
+        }
+    }
+
+    /** Returns the indexes of a segment's streams, or null if the creation of one is not known to be committed. */
+    private @Nullable BitSet findStreams(SourceMessage.Segment message) {
+        BitSet streams = new BitSet();
+        for (String name : message.streams()) {
+            int index = member.getStore().getCommitted().findStreamIndex(name);
+            if (index < 0) {
+                return null;
+            }
+            streams.set(index);
+        }
+        return streams;
+    }
+
     private void answerSegment(Session session, SourceMessage.Segment message) {
         MemberMessage.Receipt receipt = new MemberMessage.Receipt(message.id(), null, null);
         try {
             if (member.isMember()) {
-                // A hedged copy is no demand: its source may have a primary. If it has none, its heartbeats say so.
                 if (member.getPrimary() != null) {
                     member.recordDemand();
                 }
@@ -171,13 +220,9 @@ public final class SourceGateway {
     private MemberMessage.Receipt admitSegment(Session session, SourceMessage.Segment message) {
         PartitionStore store = member.getStore();
         MemberMessage.Receipt deferral = new MemberMessage.Receipt(message.id(), null, null);
-        BitSet streams = new BitSet();
-        for (String name : message.streams()) {
-            int index = store.getCommitted().findStreamIndex(name);
-            if (index < 0) {
-                return deferral;
-            }
-            streams.set(index);
+        BitSet streams = findStreams(message);
+        if (streams == null) {
+            return deferral;
         }
         SegmentRows segment;
         try {

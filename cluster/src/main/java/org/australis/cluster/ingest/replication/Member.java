@@ -12,6 +12,7 @@ import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.session.Session;
@@ -35,9 +36,6 @@ public final class Member {
 
         /** The replica set has changed, or this node has become or has ceased to be the primary. */
         void onRoleChange();
-
-        /** Another member has passed a source's segment to this primary. */
-        void onOffer(EncodedEntry entry, long originNanos);
     }
 
     private final Replica replica;
@@ -135,10 +133,19 @@ public final class Member {
         peers.recordSourceActivity(streams);
     }
 
-    /** Makes a source's live segment readable on every reachable member, without logging it. */
+    /** Makes a live segment that this member cannot log readable here, and from a primary also on its backups. */
     public void offerSegment(EncodedEntry entry, long originNanos) {
-        peers.broadcastOffer(new PeerMessage.Offer(originNanos, entry));
-        storeOffer(entry, originNanos);
+        if (primary != null) {
+            peers.broadcastOffer(new PeerMessage.Offer(originNanos, entry));
+        }
+        storeOffer(entry, null, originNanos);
+    }
+
+    /** Makes a live segment readable here, without logging it. {@code decodedRows} are its rows if the caller has them. */
+    public void storeOffer(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
+        if (isMember() && replica.getDiskSpace() == DiskSpace.AMPLE) {
+            replica.store.offer(entry, decodedRows, originNanos);
+        }
     }
 
     /** An operator's override of the trust rule: this copy is declared to hold everything that was committed. */
@@ -252,7 +259,7 @@ public final class Member {
         switch (message) {
             case PeerMessage.Heartbeat heartbeat -> peers.handleHeartbeat(session, heartbeat);
             case PeerMessage.Offer offer ->
-                handleOffer(offer.entry(), Replica.toLocalOrigin(session, offer.originNanos()));
+                storeOffer(offer.entry(), null, Replica.toLocalOrigin(session, offer.originNanos()));
             case PeerMessage.Lead lead -> handleLead(session, lead);
             case PeerMessage.Append append ->
                 runInRound(
@@ -273,20 +280,6 @@ public final class Member {
     private void runInRound(PeerMessage.Round round, Consumer<Backup> action) {
         if (backup != null && backup.getRound().equals(round)) {
             action.accept(backup);
-        }
-    }
-
-    private void handleOffer(EncodedEntry entry, long originNanos) {
-        if (primary != null) {
-            listener.onOffer(entry, originNanos);
-        } else {
-            storeOffer(entry, originNanos);
-        }
-    }
-
-    private void storeOffer(EncodedEntry entry, long originNanos) {
-        if (isMember() && replica.getDiskSpace() == DiskSpace.AMPLE) {
-            replica.store.offer(entry, originNanos);
         }
     }
 

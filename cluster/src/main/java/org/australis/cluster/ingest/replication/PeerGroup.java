@@ -135,7 +135,7 @@ final class PeerGroup {
 
     void recordSourceActivity(BitSet streams) {
         activeStreams.or(streams);
-        replica.store.getView().recordSourceActivity(streams);
+        replica.store.getView().recordSourceActivity(streams, 0);
     }
 
     void handleHeartbeat(Session session, PeerMessage.Heartbeat heartbeat) {
@@ -146,7 +146,7 @@ final class PeerGroup {
             peer.inboundSession = session;
             clocks.recordClock(name, heartbeat.wallNanos());
         }
-        replica.store.getView().recordSourceActivity(heartbeat.activeStreams());
+        replica.store.getView().recordSourceActivity(heartbeat.activeStreams(), 0);
         if (replica.store.getLogged().getOutline().contains(heartbeat.committed())) {
             replica.owner.commit(heartbeat.committed().index());
         }

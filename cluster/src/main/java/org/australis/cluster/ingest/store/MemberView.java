@@ -21,6 +21,8 @@ import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -42,6 +44,7 @@ public final class MemberView implements PartitionView {
 
     private final PartitionStore store;
     private final Clock clock;
+    private final Scheduler scheduler;
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
     private final BatchCache<Span> readResults;
@@ -53,9 +56,10 @@ public final class MemberView implements PartitionView {
     private final FrontierCache frontiers = new FrontierCache();
     private long consumerFloor = Timestamps.BEGINNING;
 
-    MemberView(PartitionStore store, Clock clock) {
+    MemberView(PartitionStore store, Environment environment) {
         this.store = store;
-        this.clock = clock;
+        clock = environment.clock();
+        scheduler = environment.scheduler();
         readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
 
@@ -149,14 +153,22 @@ public final class MemberView implements PartitionView {
         listeners.remove(listener);
     }
 
-    /** Records a sign of life from the sources of some streams. */
-    public void recordSourceActivity(BitSet streamIndexes) {
-        long now = clock.monotonicNanos();
+    /** Records a sign of life from the sources of some streams, {@code ageNanos} ago. */
+    public void recordSourceActivity(BitSet streamIndexes, long ageNanos) {
+        long expiryNanos = Timestamps.subtract(clock.monotonicNanos() + SOURCE_TIMEOUT_NANOS, ageNanos);
         for (int index = streamIndexes.nextSetBit(0);
                 index >= 0 && index < streams.size();
                 index = streamIndexes.nextSetBit(index + 1)) {
-            streams.get(index).activityExpiryNanos = now + SOURCE_TIMEOUT_NANOS;
+            MemberStream stream = streams.get(index);
+            stream.activityExpiryNanos = Math.max(stream.activityExpiryNanos, expiryNanos);
         }
+    }
+
+    /** Returns whether all rows of some streams in {@code [from, to)} are readable already. An empty span is. */
+    public boolean isReceived(BitSet streamIndexes, long from, long to) {
+        return from >= to
+                || streamIndexes.stream()
+                        .allMatch(index -> streams.get(index).received.contains(from, to));
     }
 
     /** Returns for how long a stream has had a hole whose start has not advanced, or 0 if it has no hole. */
@@ -211,7 +223,7 @@ public final class MemberView implements PartitionView {
         }
         frontiers.clear();
         if (originNanos != NO_ORIGIN) {
-            recordSourceActivity(segment.streams());
+            recordSourceActivity(segment.streams(), 0);
         }
         for (StreamSpan part : parts) {
             int[] indexes =
@@ -315,7 +327,7 @@ public final class MemberView implements PartitionView {
         @Override
         public boolean isSourceResponsive() {
             return store.getCommitted().getStream(index).getState() != StreamState.ACTIVE
-                    || clock.monotonicNanos() < activityExpiryNanos;
+                    || clock.monotonicNanos() - scheduler.getNetworkLagNanos() < activityExpiryNanos;
         }
     }
 }

@@ -15,8 +15,8 @@ import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Segments that are readable although the local log lacks them: the member has no primary, is catching up, or got a
- * source's hedge first. They are spilled to disk, never overlap each other, and do not outlive the process.
+ * Segments that are readable although the local log lacks them: the member has no primary or is catching up, so that they have
+ * overflowed the {@link OfferBuffer}. They are on disk, never overlap each other, and do not outlive the process.
  */
 final class OfferLog {
     private final RowLog rows;

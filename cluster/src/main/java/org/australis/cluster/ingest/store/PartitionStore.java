@@ -39,6 +39,7 @@ public final class PartitionStore {
     private final EntryLog log;
     private final RowLog rows;
     private final TrimmedDigests trimmedDigests;
+    private final OfferBuffer bufferedOffers;
     private final OfferLog offers;
     private final MemberView view;
     private final UnrepairedFiles unrepairedFiles;
@@ -63,9 +64,10 @@ public final class PartitionStore {
         rows = new RowLog(environment.clock(), log);
         trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
         offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
+        bufferedOffers = new OfferBuffer(offers, environment.capacities().creditBytes());
         unrepairedFiles = new UnrepairedFiles(environment.storage(), directory);
         logged = replayUncommittedEntries();
-        view = new MemberView(this, environment.clock());
+        view = new MemberView(this, environment);
         view.rebuild();
     }
 
@@ -122,13 +124,14 @@ public final class PartitionStore {
      */
     public void append(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
         // Backlog must not evict live rows from the cache.
-        rows.append(encoded, originNanos == PartitionView.NO_ORIGIN ? null : decodedRows);
+        Batch liveRows = originNanos == PartitionView.NO_ORIGIN ? null : decodedRows;
+        rows.append(encoded, liveRows != null ? liveRows : bufferedOffers.findRows(encoded));
         logged.apply(encoded.entry());
         if (encoded.entry() instanceof LogEntry.StreamCreation) {
             columns = null;
             view.addLoggedStreams();
         } else if (encoded.entry() instanceof LogEntry.Segment segment) {
-            if (!offers.isEmpty() && mayContradictOffers(segment)) {
+            if (mayContradictOffers(segment)) {
                 discardOffers();
             }
             view.addSegment(segment, originNanos);
@@ -137,19 +140,21 @@ public final class PartitionStore {
 
     /** Makes those parts of a segment readable that are not yet, without logging them. */
     public void offer(EncodedEntry encoded, long originNanos) {
+        offer(encoded, null, originNanos);
+    }
+
+    /** Like the other overload. {@code decodedRows} are the rows of the segment if the caller has decoded them. */
+    public void offer(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
         if (!(encoded.entry() instanceof LogEntry.Segment segment)
                 || segment.streams().length() > committed.getStreams().size()) {
             return;
         }
         for (StreamSpan part : view.findUnreceivedParts(segment)) {
-            if (part.equalsExtentOf(segment)) {
-                offers.add(segment, encoded, null);
-                view.addSegment(segment, originNanos);
-            } else {
-                SegmentRows piece = SegmentRows.decode(encoded).cut(part, getColumns());
-                offers.add(piece.segment(), piece.encoded(), piece.rows());
-                view.addSegment(piece.segment(), originNanos);
-            }
+            SegmentRows piece = new SegmentRows(
+                            segment, decodedRows != null ? decodedRows : encoded.decodeRows(), encoded)
+                    .cut(part, getColumns());
+            bufferedOffers.add(piece);
+            view.addSegment(piece.segment(), originNanos);
         }
     }
 
@@ -281,6 +286,9 @@ public final class PartitionStore {
         if (!offers.isEmpty()) {
             offers.readUnloggedRows(from, to, logged, getColumns(), batches);
         }
+        bufferedOffers
+                .findOffers(from, to)
+                .forEach(offer -> batches.add(offer.rows().slice(from, to)));
         return Batch.concatenate(batches.reversed());
     }
 
@@ -302,13 +310,16 @@ public final class PartitionStore {
                 return true;
             });
         }
+        bufferedOffers.findOffers(from, bound).forEach(offer -> segments.add(offer.segment()));
         return StepPlanner.findStepEnd(segments, from, bound, maxRowCount);
     }
 
     /** The entry is already logged, so a failed read must not leave the offers, and the scans that read them, in place. */
     private boolean mayContradictOffers(LogEntry.Segment segment) {
         try {
-            return offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns());
+            bufferedOffers.releaseLogged(segment);
+            return !offers.isEmpty()
+                    && offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns());
         } catch (AustralisException | UncheckedIOException exception) {
             LOG.warn("Discarding the offers of {}, which cannot be read: {}", table.name(), exception.getMessage());
             return true;
@@ -316,6 +327,7 @@ public final class PartitionStore {
     }
 
     private void discardOffers() {
+        bufferedOffers.clear();
         offers.clear();
         view.rebuild();
     }
