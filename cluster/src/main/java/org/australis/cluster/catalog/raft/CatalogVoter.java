@@ -73,7 +73,7 @@ public final class CatalogVoter {
             case WAITING_FOR_FLOOR ->
                 "the voter cannot verify that its disk is current, and waits for " + silentPeers + alternatives;
             case CATCHING_UP -> {
-                RaftLogPosition floor = recovery.getFloor().position();
+                TermAndIndex floor = recovery.getFloor().position();
                 boolean isHolderSilent = network.listHellos().stream()
                         .allMatch(hello -> hello.voteFloor().position().isBefore(floor));
                 yield "the voter is catching up to log index " + floor.index()
@@ -219,8 +219,8 @@ public final class CatalogVoter {
         }
 
         @Override
-        public void onHello(VoterHello hello, Map<VoterId, RaftProgress> observedProgress) {
-            if (store.getProgress().isBehind(observedProgress.getOrDefault(store.getId(), RaftProgress.INITIAL))) {
+        public void onHello(VoterHello hello, Map<VoterId, TermAndIndex> observedProgress) {
+            if (store.getProgress().isBefore(observedProgress.getOrDefault(store.getId(), TermAndIndex.INITIAL))) {
                 resetIdentity("its disk is older than what it has acknowledged to "
                         + hello.id().node());
             } else if (isRemovedAccordingTo(hello)) {
@@ -242,7 +242,7 @@ public final class CatalogVoter {
         private boolean isRemovedAccordingTo(VoterHello hello) {
             return store.isVoting()
                     && hello.founders().equals(store.getFounders())
-                    && hello.membersIndex() > store.getProgress().lastIndex()
+                    && hello.membersIndex() > store.getProgress().index()
                     && !hello.members().contains(store.getId());
         }
     }

@@ -89,22 +89,24 @@ final class DurableRaftStore implements RaftStore {
         return voting;
     }
 
-    RaftProgress getProgress() {
+    /**
+     * Returns the current term and the last log index. They are never before what a message of this voter has proved,
+     * unless its disk has been rolled back or damaged.
+     */
+    TermAndIndex getProgress() {
         long snapshotIndex = snapshot == null ? 0 : snapshot.getIndex();
-        return new RaftProgress(term, entriesByIndex.isEmpty() ? snapshotIndex : entriesByIndex.lastKey());
+        return new TermAndIndex(term, entriesByIndex.isEmpty() ? snapshotIndex : entriesByIndex.lastKey());
     }
 
     /** Returns the current term and the end of the log. */
     VoteFloor getVoteFloor() {
         if (!entriesByIndex.isEmpty()) {
             LogEntry lastEntry = entriesByIndex.lastEntry().getValue();
-            return new VoteFloor(term, new RaftLogPosition(lastEntry.getTerm(), lastEntry.getIndex()));
+            return new VoteFloor(term, new TermAndIndex(lastEntry.getTerm(), lastEntry.getIndex()));
         }
         return new VoteFloor(
                 term,
-                snapshot == null
-                        ? RaftLogPosition.INITIAL
-                        : new RaftLogPosition(snapshot.getTerm(), snapshot.getIndex()));
+                snapshot == null ? TermAndIndex.INITIAL : new TermAndIndex(snapshot.getTerm(), snapshot.getIndex()));
     }
 
     /** Enters {@code minTerm} unless the term is later, and votes for itself, so that it grants no vote in that term. */

@@ -153,7 +153,7 @@ final class RaftReplica implements Transport {
             return;
         }
         electionFilter.recordSentMessage((VoterId) target, message, endpoint.monotonicNanos());
-        long lastIndex = store.getProgress().lastIndex();
+        long lastIndex = store.getProgress().index();
         recovery.sendWhenDurable(
                 () -> network.sendRaftMessage(store.getCatalogId(), (VoterId) target, limitSize(message), lastIndex));
     }

@@ -14,9 +14,9 @@ import org.australis.protocol.admin.Futures;
  */
 final class RecoveryBarriers {
     /** The committed entry that answers a request. */
-    record Barrier(long requestId, RaftLogPosition position) {
+    record Barrier(long requestId, TermAndIndex position) {
         static Barrier read(WireReader reader) {
-            return new Barrier(reader.readLong(), RaftLogPosition.read(reader));
+            return new Barrier(reader.readLong(), TermAndIndex.read(reader));
         }
 
         static void write(WireWriter writer, Barrier barrier) {
@@ -55,7 +55,7 @@ final class RecoveryBarriers {
                 result -> {
                     if (leader.getTerm().getTerm() == term) {
                         barriersByVoter.put(
-                                voter, new Barrier(requestId, new RaftLogPosition(term, result.getCommitIndex())));
+                                voter, new Barrier(requestId, new TermAndIndex(term, result.getCommitIndex())));
                         commitListener.run();
                     } else {
                         requestIdsByVoter.remove(voter, requestId);

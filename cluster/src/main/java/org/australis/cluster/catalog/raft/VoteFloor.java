@@ -4,11 +4,11 @@ import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
 /** An upper bound on the terms in which a voter has voted, and on the entries that it has acknowledged. */
-record VoteFloor(int term, RaftLogPosition position) {
-    static final VoteFloor INITIAL = new VoteFloor(0, RaftLogPosition.INITIAL);
+record VoteFloor(int term, TermAndIndex position) {
+    static final VoteFloor INITIAL = new VoteFloor(0, TermAndIndex.INITIAL);
 
     static VoteFloor read(WireReader reader) {
-        return new VoteFloor(reader.readInt(), RaftLogPosition.read(reader));
+        return new VoteFloor(reader.readInt(), TermAndIndex.read(reader));
     }
 
     void write(WireWriter writer) {

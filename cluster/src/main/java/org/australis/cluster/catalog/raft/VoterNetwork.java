@@ -1,5 +1,9 @@
 package org.australis.cluster.catalog.raft;
 
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.AppendEntriesSuccessResponse;
+import io.microraft.model.message.PreVoteRequest;
+import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -24,7 +28,7 @@ final class VoterNetwork {
         void onPeerConnected();
 
         /** {@code observedProgress} is what the peer has seen the identities of this node prove. */
-        void onHello(VoterHello hello, Map<VoterId, RaftProgress> observedProgress);
+        void onHello(VoterHello hello, Map<VoterId, TermAndIndex> observedProgress);
 
         /** {@code senderLastIndex} is the end of the sender's log. */
         void onRaftMessage(long catalogId, VoterId target, RaftMessage message, long senderLastIndex);
@@ -35,7 +39,7 @@ final class VoterNetwork {
     private final Map<String, Session> outgoingSessions = new TreeMap<>();
     private final Set<Session> acceptedSessions = new LinkedHashSet<>();
     private final Map<String, VoterHello> hellosByPeer = new TreeMap<>();
-    private final Map<VoterId, RaftProgress> progressByPeer = new LinkedHashMap<>();
+    private final Map<VoterId, TermAndIndex> progressByPeer = new LinkedHashMap<>();
 
     VoterNetwork(Endpoint endpoint, Listener listener) {
         this.endpoint = endpoint;
@@ -92,12 +96,28 @@ final class VoterNetwork {
         }
     }
 
+    /** Returns the current term and last log index that the sender of {@code message} has made durable. */
+    private static TermAndIndex deriveProgress(RaftMessage message) {
+        if (message instanceof AppendEntriesSuccessResponse response) {
+            return new TermAndIndex(response.getTerm(), response.getLastLogIndex());
+        }
+        if (message instanceof AppendEntriesRequest request) {
+            return new TermAndIndex(
+                    request.getTerm(),
+                    request.getPreviousLogIndex() + request.getLogEntries().size());
+        }
+        // A pre-vote names a term that its sender has not entered.
+        return message instanceof PreVoteRequest || message instanceof PreVoteResponse
+                ? TermAndIndex.INITIAL
+                : new TermAndIndex(message.getTerm(), 0);
+    }
+
     private final class HelloReceiver implements SessionHandler {
         @Override
         public void onMessage(Session session, WireReader reader) {
             VoterHello hello = VoterHello.read(reader);
-            Map<VoterId, RaftProgress> observedProgress = new LinkedHashMap<>();
-            reader.readList(entryReader -> Map.entry(VoterId.read(entryReader), RaftProgress.read(entryReader)))
+            Map<VoterId, TermAndIndex> observedProgress = new LinkedHashMap<>();
+            reader.readList(entryReader -> Map.entry(VoterId.read(entryReader), TermAndIndex.read(entryReader)))
                     .forEach(entry -> observedProgress.put(entry.getKey(), entry.getValue()));
             hellosByPeer.put(session.getPeerName(), hello);
             listener.onHello(hello, observedProgress);
@@ -122,8 +142,8 @@ final class VoterNetwork {
             RaftMessage message = RaftMessageCodec.read(reader);
             progressByPeer.merge(
                     (VoterId) message.getSender(),
-                    RaftProgress.deriveFrom(message),
-                    (known, next) -> known.isBehind(next) ? next : known);
+                    deriveProgress(message),
+                    (known, next) -> known.isBefore(next) ? next : known);
             listener.onRaftMessage(catalogId, target, message, reader.readVarLong());
         }
 

@@ -126,7 +126,7 @@ final class VoterRecovery {
     }
 
     private boolean reachesFloor(int lastLogTerm, long lastLogIndex) {
-        return !new RaftLogPosition(lastLogTerm, lastLogIndex).isBefore(floor.position());
+        return !new TermAndIndex(lastLogTerm, lastLogIndex).isBefore(floor.position());
     }
 
     private boolean isDiskCurrent() {
