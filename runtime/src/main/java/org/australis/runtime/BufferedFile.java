@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a range below the size that is not in the {@link WriteBuffer} has its current content on disk, and no
  * queued operation changes it.
  */
-final class BufferedFile {
+final class BufferedFile implements Storage.File {
     /** Holds the header and the sync marker, which are read whenever a file is opened or synced. */
     private static final int HEAD_BYTES = 64;
 
@@ -90,7 +90,7 @@ final class BufferedFile {
 
     Storage.File createHandle() {
         handleCount++;
-        return new Handle();
+        return new FileHandle(this, () -> context.root().resolve(path));
     }
 
     /** Call it before queueing the operation that deletes or replaces the file, whose handles stay usable. */
@@ -142,6 +142,75 @@ final class BufferedFile {
                     throw new UncheckedIOException("cannot close a file in " + context.root(), exception);
                 }
             });
+        }
+    }
+
+    @Override
+    public long size() {
+        return size;
+    }
+
+    @Override
+    public void append(byte[] bytes, int offset, int length) {
+        beginWrite();
+        if (context.isNearlyFull(length)) {
+            queue.runAndWait(length, () -> getDiskFile().append(bytes, offset, length));
+            store(size, bytes, offset, length, _ -> {});
+        } else {
+            awaitCapacity(length);
+            store(size, bytes, offset, length, extent -> queue.submit(extent.length(), () -> appendExtent(extent)));
+        }
+        size += length;
+    }
+
+    @Override
+    public void overwrite(long position, byte[] bytes) {
+        awaitCapacity(bytes.length);
+        beginWrite();
+        invalidatePrefetches();
+        // One operation, since a kill between two would tear a sector. It precedes the pages that it fills.
+        byte[] copy = bytes.clone();
+        queue.submit(copy.length, () -> getDiskFile().overwrite(position, copy));
+        store(position, bytes, 0, bytes.length, _ -> {});
+    }
+
+    @Override
+    public void truncate(long newSize) {
+        beginWrite();
+        invalidatePrefetches();
+        queue.submit(0, () -> getDiskFile().truncate(newSize));
+        index.removeRange(newSize, Long.MAX_VALUE);
+        size = Math.min(size, newSize);
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+        if (!dirty && pendingSyncCount == 0) {
+            context.loop().execute(callback);
+            return;
+        }
+        openOnDisk();
+        dirty = false;
+        pendingSyncCount++;
+        Runnable completion = () -> {
+            pendingSyncCount--;
+            callback.run();
+        };
+        queue.submit(0, () -> getDiskFile().sync(() -> context.loop().execute(completion)));
+        queue.wakeWriter();
+    }
+
+    /** Releases one handle. */
+    @Override
+    public void close() {
+
+        if (--handleCount > 0) {
+            return;
+        }
+        closeReadChannel();
+        if (openOnDisk) {
+            openOnDisk = false;
+            queue.submit(0, () -> getDiskFile().close());
         }
     }
 
@@ -206,7 +275,8 @@ final class BufferedFile {
         getDiskFile().append(context.transferBuffer(), 0, extent.length());
     }
 
-    private void read(long position, byte[] target, int offset, int length) {
+    @Override
+    public void read(long position, byte[] target, int offset, int length) {
         if (position < 0 || position > size - length) {
             throw createReadError(position, length, new EOFException("the file has " + size + " bytes"));
         }
@@ -259,99 +329,5 @@ final class BufferedFile {
     private void invalidatePrefetches() {
         replacementCount++;
         prefetchedBytes = null;
-    }
-
-    private final class Handle implements Storage.File {
-        private boolean closed;
-
-        @Override
-        public long size() {
-            return size;
-        }
-
-        @Override
-        public void append(byte[] bytes, int offset, int length) {
-            requireOpen();
-            Objects.checkFromIndexSize(offset, length, bytes.length);
-            beginWrite();
-            if (context.isNearlyFull(length)) {
-                queue.runAndWait(length, () -> getDiskFile().append(bytes, offset, length));
-                store(size, bytes, offset, length, _ -> {});
-            } else {
-                awaitCapacity(length);
-                store(size, bytes, offset, length, extent -> queue.submit(extent.length(), () -> appendExtent(extent)));
-            }
-            size += length;
-        }
-
-        @Override
-        public void overwrite(long position, byte[] bytes) {
-            requireOpen();
-            Objects.checkFromIndexSize(position, bytes.length, size);
-            awaitCapacity(bytes.length);
-            beginWrite();
-            invalidatePrefetches();
-            // One operation, since a kill between two would tear a sector. It precedes the pages that it fills.
-            byte[] copy = bytes.clone();
-            queue.submit(copy.length, () -> getDiskFile().overwrite(position, copy));
-            store(position, bytes, 0, bytes.length, _ -> {});
-        }
-
-        @Override
-        public void read(long position, byte[] target, int offset, int length) {
-            requireOpen();
-            BufferedFile.this.read(position, target, offset, length);
-        }
-
-        @Override
-        public void truncate(long newSize) {
-            requireOpen();
-            Objects.checkIndex(newSize, Long.MAX_VALUE);
-            beginWrite();
-            invalidatePrefetches();
-            queue.submit(0, () -> getDiskFile().truncate(newSize));
-            index.removeRange(newSize, Long.MAX_VALUE);
-            size = Math.min(size, newSize);
-        }
-
-        @Override
-        public void sync(Runnable callback) {
-            requireOpen();
-            if (!dirty && pendingSyncCount == 0) {
-                context.loop().execute(callback);
-                return;
-            }
-            openOnDisk();
-            dirty = false;
-            pendingSyncCount++;
-            Runnable completion = () -> {
-                pendingSyncCount--;
-                callback.run();
-            };
-            queue.submit(0, () -> getDiskFile().sync(() -> context.loop().execute(completion)));
-            queue.wakeWriter();
-        }
-
-        @Override
-        public void close() {
-            if (closed) {
-                return;
-            }
-            closed = true;
-            if (--handleCount > 0) {
-                return;
-            }
-            closeReadChannel();
-            if (openOnDisk) {
-                openOnDisk = false;
-                queue.submit(0, () -> getDiskFile().close());
-            }
-        }
-
-        private void requireOpen() {
-            if (closed) {
-                throw new IllegalStateException(context.root().resolve(path) + " is closed");
-            }
-        }
     }
 }

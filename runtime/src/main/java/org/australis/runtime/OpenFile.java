@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.australis.core.io.Storage;
@@ -18,7 +17,7 @@ import org.australis.core.io.Storage;
  * The state that all handles of one file share. At most one fsync is in progress. The requests that arrive meanwhile
  * share the next one, and a request that follows no write needs none.
  */
-final class OpenFile {
+final class OpenFile implements Storage.File {
     /** The JDK copies heap arrays through a cached direct buffer of the largest size that it has transferred. */
     private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
@@ -55,7 +54,7 @@ final class OpenFile {
 
     Storage.File createHandle() {
         handleCount++;
-        return new Handle();
+        return new FileHandle(this, this::getPath);
     }
 
     void closeChannel() {
@@ -65,6 +64,68 @@ final class OpenFile {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot close " + path, exception);
         }
+    }
+
+    @Override
+    public long size() {
+        return size;
+    }
+
+    @Override
+    public void append(byte[] bytes, int offset, int length) {
+        contentDirty = true;
+        try {
+            writeAt(size, bytes, offset, length);
+            size += length;
+        } catch (IOException exception) {
+            truncate(size);
+            throw new UncheckedIOException("cannot append " + length + " bytes to " + path, exception);
+        }
+    }
+
+    @Override
+    public void overwrite(long position, byte[] bytes) {
+        contentDirty = true;
+        try {
+            writeAt(position, bytes, 0, bytes.length);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(
+                    "cannot write " + bytes.length + " bytes at position " + position + " of " + path, exception);
+        }
+    }
+
+    @Override
+    public void read(long position, byte[] target, int offset, int length) {
+        try {
+            readAt(channel, position, target, offset, length);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(
+                    "cannot read " + length + " bytes at position " + position + " of " + path, exception);
+        }
+    }
+
+    @Override
+    public void truncate(long newSize) {
+        contentDirty = true;
+        try {
+            channel.truncate(newSize);
+            size = Math.min(size, newSize);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot truncate " + path + " to " + newSize + " bytes", exception);
+        }
+    }
+
+    @Override
+    public void sync(Runnable callback) {
+        pendingCallbacks.add(callback);
+        startSync();
+    }
+
+    /** Releases one handle. */
+    @Override
+    public void close() {
+        handleCount--;
+        startSync();
     }
 
     static void readAt(FileChannel channel, long position, byte[] target, int offset, int length) throws IOException {
@@ -111,86 +172,5 @@ final class OpenFile {
         });
         contentDirty = false;
         pathDirty = false;
-    }
-
-    private final class Handle implements Storage.File {
-        private boolean closed;
-
-        @Override
-        public long size() {
-            return size;
-        }
-
-        @Override
-        public void append(byte[] bytes, int offset, int length) {
-            requireOpen();
-            Objects.checkFromIndexSize(offset, length, bytes.length);
-            contentDirty = true;
-            try {
-                writeAt(size, bytes, offset, length);
-                size += length;
-            } catch (IOException exception) {
-                truncate(size);
-                throw new UncheckedIOException("cannot append " + length + " bytes to " + path, exception);
-            }
-        }
-
-        @Override
-        public void overwrite(long position, byte[] bytes) {
-            requireOpen();
-            Objects.checkFromIndexSize(position, bytes.length, size);
-            contentDirty = true;
-            try {
-                writeAt(position, bytes, 0, bytes.length);
-            } catch (IOException exception) {
-                throw new UncheckedIOException(
-                        "cannot write " + bytes.length + " bytes at position " + position + " of " + path, exception);
-            }
-        }
-
-        @Override
-        public void read(long position, byte[] target, int offset, int length) {
-            requireOpen();
-            try {
-                readAt(channel, position, target, offset, length);
-            } catch (IOException exception) {
-                throw new UncheckedIOException(
-                        "cannot read " + length + " bytes at position " + position + " of " + path, exception);
-            }
-        }
-
-        @Override
-        public void truncate(long newSize) {
-            requireOpen();
-            contentDirty = true;
-            try {
-                channel.truncate(newSize);
-                size = Math.min(size, newSize);
-            } catch (IOException exception) {
-                throw new UncheckedIOException("cannot truncate " + path + " to " + newSize + " bytes", exception);
-            }
-        }
-
-        @Override
-        public void sync(Runnable callback) {
-            requireOpen();
-            pendingCallbacks.add(callback);
-            startSync();
-        }
-
-        @Override
-        public void close() {
-            if (!closed) {
-                closed = true;
-                handleCount--;
-                startSync();
-            }
-        }
-
-        private void requireOpen() {
-            if (closed) {
-                throw new IllegalStateException(path + " is closed");
-            }
-        }
     }
 }
