@@ -2,11 +2,14 @@ package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 
 /** Listens to one member's view, and measures how long after its end each live span becomes readable. */
 final class FreshnessProbe implements PartitionView.Listener {
+    static final long FRESHNESS_BOUND = 300 * Timestamps.MILLISECOND;
+
     private final IngestCluster cluster;
     private final String node;
     private final long startTime;
@@ -20,6 +23,14 @@ final class FreshnessProbe implements PartitionView.Listener {
         this.node = node;
         startTime = cluster.world.getTime();
         cluster.findView(node).addListener(this);
+    }
+
+    /** Returns a probe on each member except {@code excludedMember}. */
+    static List<FreshnessProbe> createForOtherMembers(IngestCluster cluster, String excludedMember) {
+        return cluster.getEntry().members().stream()
+                .filter(member -> !member.equals(excludedMember))
+                .map(member -> new FreshnessProbe(cluster, member))
+                .toList();
     }
 
     /** Checks that each segment sent since the start was readable, with its origin, within {@code bound} of its sending. */

@@ -1,6 +1,7 @@
 package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cluster.ingest.FreshnessProbe.FRESHNESS_BOUND;
 import static org.australis.cluster.ingest.IngestCluster.HOME;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
@@ -16,7 +17,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Availability and freshness while members fail. Member 0 is the primary, and member 2 is the remote one. */
 class IngestFailoverTest {
-    private static final long FRESHNESS_BOUND = 300 * MILLISECOND;
 
     @Test
     void farMemberIsReplacedOnceANearRegionAnswersAgain() {
@@ -78,10 +78,7 @@ class IngestFailoverTest {
         IngestCluster cluster = new IngestCluster(2);
         TestSite site = cluster.startSite();
         SimulatedProcess victim = cluster.getMember(memberIndex);
-        List<FreshnessProbe> probes = cluster.getEntry().members().stream()
-                .filter(member -> !member.equals(victim.getName()))
-                .map(member -> new FreshnessProbe(cluster, member))
-                .toList();
+        List<FreshnessProbe> probes = FreshnessProbe.createForOtherMembers(cluster, victim.getName());
 
         switch (fault) {
             case "crash" -> victim.crash();

@@ -1,6 +1,7 @@
 package org.australis.cluster.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cluster.ingest.FreshnessProbe.FRESHNESS_BOUND;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
@@ -15,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Set changes while syncs hang or are slow. Member 0 is the primary, and member 2 is the remote one. */
 class IngestHungDiskTest {
-    private static final long FRESHNESS_BOUND = 300 * MILLISECOND;
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
@@ -23,10 +23,7 @@ class IngestHungDiskTest {
         IngestCluster cluster = new IngestCluster(memberIndex);
         TestSite site = cluster.startSite();
         SimulatedProcess victim = cluster.getMember(memberIndex);
-        List<FreshnessProbe> probes = cluster.getEntry().members().stream()
-                .filter(member -> !member.equals(victim.getName()))
-                .map(member -> new FreshnessProbe(cluster, member))
-                .toList();
+        List<FreshnessProbe> probes = FreshnessProbe.createForOtherMembers(cluster, victim.getName());
 
         victim.getDisk().hangSyncs();
         cluster.world.runFor(8 * SECOND);
