@@ -84,5 +84,5 @@ histories, and the gates of Sky Watch. It did not read the new faults' injectors
 | `LanePromotionTest` expects a pane to be confirmed if its rows commit | A changed design. The stable count is still asserted, and other rows confirm nothing. |
 | `SegmentAdmissionTest`, `AlertStoreTest`, `NettyEventLoopTest`, `DeploymentTest` | Stricter: one more abandoned span, a truncated synced file is refused, an exception stops the loop, and the secret changes. |
 | `RequestParserTest` admits 50,000 segments; the fuzzer tries offsets up to 72 | Follow the documented limit and the longer header. |
-| `Progress.TIMEOUT_NANOS` rose from 60 to 360 s in 3026086 | **Too loose.** A standstill of 1 to 6 minutes counted as lateness, which `AllFaultsSimulationTest` ignores. It is now a *long stall*, which that test rejects. It is timed per subscriber and only once the run waits for it, so some standstills are missed; the receipts would show all. |
+| `Progress.TIMEOUT_NANOS` rose from 60 to 360 s in 3026086 | **Too loose.** A standstill of 1 to 6 minutes counted as lateness, which `AllFaultsSimulationTest` ignores. It is now a *long stall*, which that test rejects. At first it was timed only while the run waited for one subscriber, which missed standstills. `LongStall` now computes it from the receipts of every subscription; three cases of `InvariantTest` failed before that. |
 | The other tests | New signatures and new cases. |

@@ -309,17 +309,10 @@ public final class Simulation {
         for (SubscriberHistory history : histories) {
             while (!history.hasEnded() && history.getStableFrontier() < time) {
                 long frontier = history.getStableFrontier();
-                long startNanos = world.getTime();
                 if (!world.tryRunUntil(
                         () -> history.hasEnded() || history.getStableFrontier() > frontier,
                         Progress.TIMEOUT_NANOS + Timestamps.SECOND)) {
                     return;
-                }
-                if (world.getTime() - startNanos > COMPLETION_TIMEOUT_NANOS) {
-                    lateCompletions.add(new Violation(
-                            Severity.LONG_STALL,
-                            "Completion",
-                            "the frontier of " + history + " stood still until " + Row.formatTime(getEventTime())));
                 }
             }
         }

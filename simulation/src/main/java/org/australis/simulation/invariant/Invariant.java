@@ -12,6 +12,7 @@ public interface Invariant {
             new StableOutput(),
             new NoLoss(),
             new Progress(),
+            new LongStall(),
             new ClockSkew(),
             new Correction(),
             new Stall(),

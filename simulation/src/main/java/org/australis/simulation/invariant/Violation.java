@@ -12,7 +12,7 @@ public record Violation(Severity severity, String invariant, String description)
         PERMANENT_STALL,
         /** An exception escaped, or a query ended with an error. */
         ERROR,
-        /** A stable frontier stood still for over a minute without a fault, and then advanced. */
+        /** A stable frontier stood still for over a minute without a fault. */
         LONG_STALL,
         /** A row, a status or a correction missed its bound. */
         LATENESS;

@@ -13,11 +13,14 @@ import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.history.SubscriberHistory.Receipt;
+import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each invariant must reject a real history after one deliberate change. */
 class InvariantTest {
@@ -108,6 +111,35 @@ class InvariantTest {
                 .noneMatch(violation -> violation.invariant().equals("Progress"));
         receipts.replaceAll(receipt -> delay(receipt, 60 * SECOND));
         assertViolation("Progress", "the hung disk of [r2-n1]");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"55, false", "65, true"})
+    void standstillOfOverAMinuteAfterTheLastFaultIsALongStall(int standstillSeconds, boolean isLongStall) {
+        long standstillStart = InputData.getTickStart(history.samples().lastKey()) - 2 * SECOND;
+        receipts.replaceAll(
+                receipt -> receipt.time() > standstillStart ? delay(receipt, standstillSeconds * SECOND) : receipt);
+        assertThat(hasLongStall()).isEqualTo(isLongStall);
+    }
+
+    /** The split lasts 30 s, so the frontier stands still for that much longer than it does without a fault. */
+    @ParameterizedTest
+    @CsvSource({"45, false", "65, true"})
+    void longStallExcludesTheDurationOfAFault(int delaySeconds, boolean isLongStall) {
+        long splitTime = findFirstWithRows(receipts, QueryEvent.Tentative.class).time();
+        receipts.replaceAll(receipt -> receipt.time() > splitTime ? delay(receipt, delaySeconds * SECOND) : receipt);
+        assertThat(hasLongStall()).isEqualTo(isLongStall);
+    }
+
+    @Test
+    void standstillOfAReplayIsALongStall() {
+        history.replays().getFirst().getReceipts().replaceAll(receipt -> delay(receipt, 65 * SECOND));
+        assertThat(hasLongStall()).isTrue();
+    }
+
+    private boolean hasLongStall() {
+        return Invariant.checkAll(history).stream()
+                .anyMatch(violation -> violation.severity() == Violation.Severity.LONG_STALL);
     }
 
     @Test
