@@ -123,11 +123,10 @@ final class InitCommand implements Callable<Integer> {
         }
         ClusterConfig config =
                 Inventory.readConfig(inventory, update ? directory.readConfig().catalogVoters() : List.of());
-        if (update && !directory.readConfig().nodes().stream().allMatch(node -> config.hasNode(node.name()))) {
-            if (!force) {
-                requireOmittedNodesRemoved(config);
-            }
-            directory.getCredentials().replaceBridgeSecret();
+        if (update
+                && !force
+                && !directory.readConfig().nodes().stream().allMatch(node -> config.hasNode(node.name()))) {
+            requireOmittedNodesRemoved(config);
         }
         directory.write(config);
         Path root = DeploymentWriter.writeDirectories(directory);

@@ -115,7 +115,7 @@ class ClientCommandsTest {
         rows.getColumn(0).appendInt(5);
         rows.endRow(0);
         StringWriter output = new StringWriter();
-        var query = new AdminMethods.QueryDescription(1, "q", schema, List.of(0), 0, 1, false, 0, List.of(), List.of());
+        var query = new AdminMethods.QueryDescription(1, "q", schema, List.of(0), 0, 1, false, 0, List.of());
         CsvEventPrinter printer = new CsvEventPrinter(output, () -> query, false);
         printer.printEvent(new QueryEvent.Tentative(Timestamps.BEGINNING, Timestamps.SECOND, rows.build(), List.of()));
         printer.printEvent(new QueryEvent.Undo(Timestamps.BEGINNING, Timestamps.SECOND));

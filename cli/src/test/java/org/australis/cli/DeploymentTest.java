@@ -45,17 +45,12 @@ class DeploymentTest {
                         "cluster.yaml",
                         "ca.crt",
                         "admin.token.sha256",
-                        "bridge.secret",
                         "certificates/a.crt",
                         "certificates/a.key",
                         "australis-a.service");
-        for (String secret : List.of(
-                "ca.key",
-                "admin.token",
-                "bridge.secret",
-                "deploy/nodes/a/bridge.secret",
-                "certificates/b.key",
-                "deploy/nodes/a/certificates/a.key")) {
+        for (String secret :
+                List.of("ca.key", "admin.token", "certificates/b.key", "deploy/nodes/a/certificates/a.key")) {
+
             assertThat(Files.getPosixFilePermissions(root.resolve(secret)))
                     .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         }
@@ -137,14 +132,12 @@ class DeploymentTest {
             runCommand(root, "nodes check a").assertFailure("0 of 1 voters");
             runCommand(root, "nodes drain b").assertFailure("last active node of region west");
             runCommand(root, "init --update --inventory", inventory).assertFailure("omits node c");
-            String oldBridgeSecret = Files.readString(root.resolve("deploy/nodes/c/bridge.secret"));
             runCommand(root, "nodes drain c").assertSuccess();
             runCommand(root, "nodes remove c").assertSuccess();
 
             assertThat(runCommand(root, "nodes list").assertSuccess().output())
                     .containsIgnoringWhitespaces("c east removed no 0");
             runCommand(root, "init --update --inventory", inventory).assertSuccess();
-            assertThat(root.resolve("deploy/nodes/a/bridge.secret")).content().isNotEqualTo(oldBridgeSecret);
         }
     }
 

@@ -4,37 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.cluster.catalog.RingCluster.SECOND;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.australis.cluster.catalog.RingCluster;
-import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.NodeMethods;
-import org.australis.protocol.feed.FeedRequest;
-import org.australis.protocol.session.BridgeOffer;
-import org.australis.protocol.session.Messenger;
-import org.australis.protocol.session.Service;
-import org.australis.protocol.session.Session;
-import org.australis.protocol.session.SessionHandler;
-import org.australis.protocol.session.TrafficClass;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RemovedNodeTest {
     private static final String REMOVED = "r02-n02";
     private static final String CONSUMER = "r01-n02";
-    private static final String PRODUCER = "r03-n02";
 
     private final RingCluster ring = new RingCluster(1, 3, 2);
     private final Map<String, ClusterNode> nodes = new TreeMap<>();
     private final Map<String, Endpoint> endpoints = new TreeMap<>();
-    private final List<BridgeOffer> offers = new ArrayList<>();
     private final Endpoint client;
 
     RemovedNodeTest() {
@@ -46,11 +32,6 @@ class RemovedNodeTest {
         });
         ring.world.runUntil(() -> nodes.values().stream().allMatch(ClusterNode::isReady), 20 * SECOND);
         client = ring.startClient("client", "r01");
-    }
-
-    @AfterEach
-    void closeOffers() {
-        offers.forEach(BridgeOffer::close);
     }
 
     @ParameterizedTest
@@ -72,38 +53,6 @@ class RemovedNodeTest {
         assertThatThrownBy(() -> sendPing(getEndpoint(REMOVED), CONSUMER)).hasMessageContaining("has been removed");
     }
 
-    @Test
-    void checkpointReportIsAcceptedDirectlyButNotOverABridge() {
-        List<String> directEvents = new ArrayList<>();
-        getEndpoint(CONSUMER)
-                .messenger()
-                .connect(PRODUCER, Service.FEED, TrafficClass.LIVE, new CheckpointReporter(directEvents));
-        List<String> bridgedEvents = new ArrayList<>();
-        connectOverABridge(new CheckpointReporter(bridgedEvents));
-        assertThat(bridgedEvents).startsWith("open", "close");
-        assertThat(directEvents).containsExactly("open");
-    }
-
-    /** The removed node has the bridge secret, which proves any name. */
-    @Test
-    void bridgesAreRefusedWhileTheConfigurationListsARemovedNode() {
-        Session earlierSession = connectOverABridge((_, _) -> {});
-        assertThat(earlierSession.isOpen()).isTrue();
-        removeNode();
-        Session laterSession = connectOverABridge((_, _) -> {});
-        assertThat(List.of(earlierSession, laterSession)).noneMatch(Session::isOpen);
-    }
-
-    private Session connectOverABridge(SessionHandler handler) {
-        offers.add(new BridgeOffer(client.messenger(), CONSUMER));
-        ring.world.runFor(SECOND);
-        Session session = getEndpoint(CONSUMER)
-                .messenger()
-                .connectThroughRegion(Messenger.CLIENT_BRIDGES, PRODUCER, Service.FEED, handler);
-        ring.world.runFor(3 * SECOND);
-        return session;
-    }
-
     private Endpoint getEndpoint(String node) {
         return Objects.requireNonNull(endpoints.get(node));
     }
@@ -115,21 +64,5 @@ class RemovedNodeTest {
 
     private void sendPing(Endpoint caller, String node) {
         ring.world.await(caller.rpc().call(node, AdminMethods.PING, new AdminMethods.Ping(), 3 * SECOND), 5 * SECOND);
-    }
-
-    private record CheckpointReporter(List<String> events) implements SessionHandler {
-        @Override
-        public void onOpen(Session session) {
-            events.add("open");
-            session.send(new FeedRequest.Checkpoint(0)::write);
-        }
-
-        @Override
-        public void onMessage(Session session, WireReader message) {}
-
-        @Override
-        public void onClose(Session session) {
-            events.add("close");
-        }
     }
 }

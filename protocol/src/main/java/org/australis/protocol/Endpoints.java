@@ -14,20 +14,15 @@ import org.australis.protocol.session.SessionMessenger;
 /** Assembles endpoints. */
 public final class Endpoints {
     /** What an endpoint presents, and what it accepts. */
-    private record Credentials(String token, String bridgeSecret, Authenticator authenticator) {}
+    private record Credentials(String token, Authenticator authenticator) {}
 
     private Endpoints() {}
 
     /** Creates the session and RPC layers of a node, which accepts connections. {@code nodeToken} is empty under TLS. */
     public static Endpoint createNode(
-            String name,
-            ClusterConfig config,
-            Environment environment,
-            String nodeToken,
-            String bridgeSecret,
-            String adminTokenHash) {
-        Credentials credentials =
-                new Credentials(nodeToken, bridgeSecret, new Authenticator(nodeToken, adminTokenHash));
+            String name, ClusterConfig config, Environment environment, String nodeToken, String adminTokenHash) {
+
+        Credentials credentials = new Credentials(nodeToken, new Authenticator(nodeToken, adminTokenHash));
         return assembleLayers(name, config.getNode(name).region(), config, environment, credentials, true, _ -> {});
     }
 
@@ -55,13 +50,7 @@ public final class Endpoints {
         Authenticator authenticator = new Authenticator(token, BearerToken.hashSecret(token));
         authenticator.setTokens(0, List.of(authenticator.getInitialAdmin()));
         return assembleLayers(
-                name,
-                region,
-                config,
-                environment,
-                new Credentials(token, token, authenticator),
-                listen,
-                failureListener);
+                name, region, config, environment, new Credentials(token, authenticator), listen, failureListener);
     }
 
     private static Endpoint assembleLayers(
@@ -81,7 +70,6 @@ public final class Endpoints {
                 failureListener);
         if (listen) {
             messenger.acceptConnections();
-            messenger.enableBridges(credentials.bridgeSecret());
         }
         return new Endpoint(name, region, config, environment, messenger, rpc, credentials.authenticator());
     }

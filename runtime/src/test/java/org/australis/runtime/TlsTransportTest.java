@@ -129,7 +129,7 @@ class TlsTransportTest {
         ProcessEnvironment process = ProcessEnvironment.startNode(config, name, path.resolve(name), tls);
         processes.add(process);
         return process.submit(() -> operation.apply(Endpoints.createNode(
-                        name, config, process.getEnvironment(), "", "bridge", BearerToken.hashSecret("admin"))))
+                        name, config, process.getEnvironment(), "", BearerToken.hashSecret("admin"))))
                 .join();
     }
 }

@@ -42,13 +42,8 @@ public final class NodeServer implements AutoCloseable {
         String adminTokenHash = credentials.readAdminTokenHash();
         this.url = node.url();
         this.process = process;
-        endpoint = process.compute(() -> Endpoints.createNode(
-                        nodeName,
-                        config,
-                        process.getEnvironment(),
-                        nodeToken,
-                        credentials.readBridgeSecret(config),
-                        adminTokenHash))
+        endpoint = process.compute(() ->
+                        Endpoints.createNode(nodeName, config, process.getEnvironment(), nodeToken, adminTokenHash))
                 .join();
         ClusterNode clusterNode =
                 process.compute(() -> startClusterNode(endpoint)).join();

@@ -61,10 +61,6 @@ class ProtocolAuthorizationTest extends AuthorizationFixture {
             "admin read ingest",
             Service.FEED,
             "admin read",
-            Service.BRIDGE_OFFER,
-            "admin read",
-            Service.BRIDGED_CONNECTION,
-            "admin read",
             Service.SOURCE,
             "admin ingest");
     private static final Instant START = Instant.parse("2027-01-01T00:00:00Z");

@@ -24,7 +24,7 @@ class PartialSplitTest {
     }
 
     @Test
-    void subscriberMergesOrBridgesTheViewsOfReplicasThatNoNodeJoins() {
+    void subscriberGetsTheRowsOfReplicasThatNoNodeJoins() {
         QuerySpec query = QuerySpec.of(QueryTemplate.UNION, "regions = 'r2,r4'");
         QuerySpec aggregate = QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r2,r4'", "parallelism = 2");
         Simulation simulation = startWithRemoteMembersOnEachSide(List.of(query, aggregate));

@@ -30,8 +30,8 @@ public final class QuerySubscription {
     private static final long REPLACEMENT_DESCRIBE_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
     private static final long KEEPALIVE_NANOS = 900 * Timestamps.MILLISECOND;
     private static final long DESCRIBE_PERIOD_NANOS = 3 * Timestamps.SECOND;
-    /** The nodes of earlier stages can change while the last stage stays responsive. */
-    private static final long BRIDGE_REFRESH_NANOS = 12 * Timestamps.SECOND;
+    /** The last stage can get other replicas while the known ones stay responsive. */
+    private static final long REPLICA_REFRESH_NANOS = 12 * Timestamps.SECOND;
 
     private static final long MIN_STALL_TIMEOUT_NANOS = 350 * Timestamps.MILLISECOND;
 
@@ -43,7 +43,7 @@ public final class QuerySubscription {
     private final String spoolDirectory;
     private final Scheduler.Timer pollTimer;
     private final StatusTracker statusTracker;
-    private final BridgeOffers bridgeOffers;
+
     private AdminMethods.@Nullable QueryDescription query;
     private @Nullable Feed feed;
     private @Nullable EventSequencer sequencer;
@@ -67,7 +67,6 @@ public final class QuerySubscription {
         this.from = from;
         this.listener = listener;
         admin = new AdminClient(endpoint);
-        bridgeOffers = new BridgeOffers(endpoint.messenger());
         statusTracker = new StatusTracker(endpoint.environment().clock());
         spoolDirectory = SPOOL_ROOT + "/"
                 + Long.toHexString(endpoint.environment().random().nextLong());
@@ -99,7 +98,6 @@ public final class QuerySubscription {
         }
         closed = true;
         pollTimer.cancel();
-        bridgeOffers.close();
         disconnect();
         // A listener may close the subscription while segments of the feed are being delivered.
         endpoint.scheduler().execute(this::deleteFeed);
@@ -148,7 +146,6 @@ public final class QuerySubscription {
             openFeed(described.versions().getLast(), sequencer.getStableFrontier());
         }
         AdminMethods.QueryDescription description = selectVersion(described);
-        bridgeOffers.updateOffers(described.versions().getLast());
         if (previous == null) {
             openFeed(described.versions().getLast(), Math.max(from, description.start()));
             listener.onStart(description);
@@ -248,7 +245,7 @@ public final class QuerySubscription {
                 && now >= nextDescribeNanos
                 && (receiver == null
                         || !receiver.areAllReplicasResponsive()
-                        || now - nextDescribeNanos > BRIDGE_REFRESH_NANOS)) {
+                        || now - nextDescribeNanos > REPLICA_REFRESH_NANOS)) {
             describeQuery();
         }
         deliverEvents();

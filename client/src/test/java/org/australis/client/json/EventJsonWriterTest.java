@@ -24,7 +24,7 @@ class EventJsonWriterTest {
     private static final Schema SCHEMA =
             Schema.of(new Field("name", DataType.VARCHAR), new Field("snr", DataType.DOUBLE.withNullable(true)));
     private static final QueryDescription QUERY =
-            new QueryDescription(1, "q", SCHEMA, List.of(0), 0, 1, false, 0, List.of(), List.of());
+            new QueryDescription(1, "q", SCHEMA, List.of(0), 0, 1, false, 0, List.of());
 
     @Test
     void writesRowsOnOneLineWithNullForTheEndsOfTime() throws IOException {

@@ -156,7 +156,7 @@ class AlertStoreTest {
     }
 
     private static QueryDescription describeQuery(long queryId) {
-        return new QueryDescription(queryId, "q", SCHEMA, List.of(0), 0, 1, false, 0, List.of(), List.of());
+        return new QueryDescription(queryId, "q", SCHEMA, List.of(0), 0, 1, false, 0, List.of());
     }
 
     private static Batch createRows(long time, int firstKey, int rowCount) {

@@ -55,7 +55,6 @@ class AlertToleranceTest {
             false,
             0,
             List.of(),
-            List.of(),
             1,
             List.of(
                     new KeyTolerance(List.of(1), BigDecimal.valueOf(100 * MILLISECOND)),

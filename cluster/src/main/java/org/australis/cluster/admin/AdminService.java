@@ -209,7 +209,6 @@ public final class AdminService {
                 Monotonicity.isMonotonic(query.plan()),
                 query.stages().size() - 1,
                 query.listOutputNodes(),
-                query.listCombiningNodes(),
                 versions.identity().firstId(),
                 versions.identity().keyTolerances());
     }

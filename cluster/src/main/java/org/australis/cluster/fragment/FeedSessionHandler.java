@@ -25,8 +25,7 @@ final class FeedSessionHandler implements SessionHandler {
     @Override
     public void onMessage(Session session, WireReader message) {
         FeedRequest feedRequest = FeedRequest.read(message);
-        if ((session.getPrincipal().role() != Role.NODE && !isPermittedForClient(feedRequest))
-                || (session.isBridged() && feedRequest instanceof FeedRequest.Checkpoint)) {
+        if (session.getPrincipal().role() != Role.NODE && !isPermittedForClient(feedRequest)) {
             onClose(session);
             session.close();
             return;

@@ -2,10 +2,8 @@ package org.australis.cluster.metadata;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.australis.cluster.catalog.CatalogKind;
 import org.australis.cluster.catalog.CatalogSnapshot;
-import org.australis.engine.plan.Monotonicity;
 import org.australis.engine.plan.QueryPlan;
 
 /**
@@ -151,17 +149,6 @@ public record QueryEntry(
     /** Returns the replicas of the last stage. */
     public List<String> listOutputNodes() {
         return listReplicas(stages.size() - 1, 0);
-    }
-
-    /** Returns the replicas of the stages that read scans, or none if the subscribers can merge their output row by row. */
-    public List<String> listCombiningNodes() {
-        return IntStream.range(0, Monotonicity.isRowWise(plan) ? 0 : stages.size())
-                .filter(stage -> plan.stages().get(stage).inputs().stream().anyMatch(QueryPlan.StageInput::scan))
-                .mapToObj(stages::get)
-                .flatMap(stage -> stage.replicasByPartition().stream())
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
     }
 
     /**

@@ -22,7 +22,7 @@ class AlertEncoderTest {
     private static final Schema SCHEMA =
             new Schema(List.of(new Field("source", DataType.INT), new Field("snr", DataType.INT)));
     private static final QueryDescription QUERY =
-            new QueryDescription(1, "q", SCHEMA, List.of(0), 0, 0, false, 0, List.of(), List.of());
+            new QueryDescription(1, "q", SCHEMA, List.of(0), 0, 0, false, 0, List.of());
 
     private final List<byte[]> state = new ArrayList<>();
     private AlertEncoder encoder = new AlertEncoder(0, 0, state);

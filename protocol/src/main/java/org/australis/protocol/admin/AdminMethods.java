@@ -1,5 +1,6 @@
 package org.australis.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Map;
@@ -151,10 +152,10 @@ public final class AdminMethods {
      * @param monotonic whether more input only adds rows to the result
      * @param outputStage the index of the last stage
      * @param outputNodes the replicas of the last stage
-     * @param bridgedNodes the nodes that combine the input of several regions, which a subscriber offers to connect to others
      * @param firstId the {@code id} of the query's first version, which CREATE OR REPLACE QUERY leaves unchanged
      * @param keyTolerances the parts of the key in which the rows of one alert may differ
      */
+    @JsonIgnoreProperties("bridged_nodes") // An alert state file of version 1 has this property.
     public record QueryDescription(
             long id,
             String name,
@@ -165,7 +166,7 @@ public final class AdminMethods {
             boolean monotonic,
             int outputStage,
             List<String> outputNodes,
-            List<String> bridgedNodes,
+
             long firstId,
             List<KeyTolerance> keyTolerances) {
         /** Supplies the last two components, which the description in an alert state file of version 1 lacks. */
@@ -184,8 +185,7 @@ public final class AdminMethods {
                 long maxDelayNanos,
                 boolean monotonic,
                 int outputStage,
-                List<String> outputNodes,
-                List<String> bridgedNodes) {
+                List<String> outputNodes) {
             this(
                     id,
                     name,
@@ -196,7 +196,6 @@ public final class AdminMethods {
                     monotonic,
                     outputStage,
                     outputNodes,
-                    bridgedNodes,
                     id,
                     List.of());
         }

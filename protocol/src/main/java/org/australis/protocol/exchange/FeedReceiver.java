@@ -361,7 +361,7 @@ public final class FeedReceiver {
             anySilent |= !upstream.isConnecting() && !upstream.isResponsive(HEDGE_SILENCE_NANOS);
         }
         if (mode == Mode.ALL_REPLICAS) {
-            relayedRoutes.openAllRoutes(anySilent);
+            relayedRoutes.openAllRoutes();
         } else if (anySilent && !anyProducing) {
             relayedRoutes.openUsableRoutes();
         } else {

@@ -5,11 +5,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
-import org.australis.protocol.session.Messenger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Subscriptions to a producer through third regions and through subscribers. The session layer needs seconds to replace a failed link with a
+ * Subscriptions to a producer through third regions. The session layer needs seconds to replace a failed link with a
  * relayed one. Until then, these give replicas on different sides of a partial split the same input.
  */
 final class RelayedRoutes {
@@ -64,21 +63,11 @@ final class RelayedRoutes {
             for (String region : listRelayRegions(getRegion(names.getFirst()))) {
                 addRoute(region);
             }
-            for (int index = 0;
-                    index < names.size() && !getRegion(names.getFirst()).equals(endpoint.region());
-                    index++) {
-                addRoute(Messenger.CLIENT_BRIDGES);
-            }
         }
     }
 
-    /** Opens the routes through nodes. Those through clients are added while a node route or the direct path fails. */
-    void openAllRoutes(boolean isDirectPathSilent) {
-        boolean needsBridges = isDirectPathSilent;
-        for (Route route : routes) {
-            setOpen(route, needsBridges || !route.region.equals(Messenger.CLIENT_BRIDGES));
-            needsBridges |= route.upstream != null && !route.upstream.isConnecting() && !route.isResponsive();
-        }
+    void openAllRoutes() {
+        routes.forEach(route -> setOpen(route, true));
     }
 
     /** Tries every route at first. Later it tries only those whose region answers, so that a full split costs nothing. */
@@ -89,10 +78,7 @@ final class RelayedRoutes {
                 // If it fails, the search begins again.
                 lastUnneededNanos = now;
             }
-            boolean answers = route.region.equals(Messenger.CLIENT_BRIDGES)
-                    ? endpoint.messenger().getLastBridgeOfferNanos() > now - INITIAL_SEARCH_NANOS
-                    : route.relayNames.stream().anyMatch(endpoint.messenger()::isResponsive);
-            if (!answers) {
+            if (route.relayNames.stream().noneMatch(endpoint.messenger()::isResponsive)) {
                 route.lastSilenceNanos = now;
             }
             setOpen(

@@ -135,10 +135,7 @@ final class Upstream implements SessionHandler {
     }
 
     void send(FeedRequest request) {
-        // A producer refuses a checkpoint report on a bridge.
-        if (!(session.isBridged() && request instanceof FeedRequest.Checkpoint)) {
-            session.send(request::write);
-        }
+        session.send(request::write);
     }
 
     void close() {

@@ -57,7 +57,7 @@ final class Connector {
     private final List<Attempt> directAttempts = new ArrayList<>();
     private @Nullable Attempt tunnelAttempt;
     private @Nullable String lastRelayName;
-    private int bridgeAttemptCount;
+
     private long nextAttemptTime;
     private long attemptTimeoutNanos = ATTEMPT_TIMEOUT_NANOS;
     private long unansweredSinceTime = Long.MAX_VALUE;
@@ -95,10 +95,6 @@ final class Connector {
             nextAttemptTime = now + (isRare ? RARE_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
             unansweredSinceTime = Math.min(unansweredSinceTime, now);
             directAttempts.add(new Attempt(now, null));
-            if (Messenger.CLIENT_BRIDGES.equals(relayRegion)) {
-                // Nothing shows which clients reach the target, so two are tried at once.
-                directAttempts.add(new Attempt(now, null));
-            }
         }
     }
 
@@ -176,9 +172,7 @@ final class Connector {
         }
 
         private Transport.Connection openConnection() {
-            if (Messenger.CLIENT_BRIDGES.equals(relayRegion)) {
-                return messenger.getBridges().openConnection(nodeName, bridgeAttemptCount++, this);
-            }
+
             String firstHop = relayRegion == null
                     ? relayName
                     : messenger.getRelaySelector().selectRelay(relayRegion);

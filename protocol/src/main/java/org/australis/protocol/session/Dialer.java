@@ -200,6 +200,6 @@ final class Dialer {
 
     /** Tunnels do not nest, so a path has one relay at most and cannot loop. */
     private static boolean canUseRelay(MultiplexedSession session) {
-        return session.getService() != Service.RELAY && session.getService() != Service.BRIDGED_CONNECTION;
+        return session.getService() != Service.RELAY;
     }
 }

@@ -100,10 +100,6 @@ final class Link {
         return connection instanceof Tunnel;
     }
 
-    boolean isBridged() {
-        return connection instanceof SealedConnection;
-    }
-
     boolean hasReceivedFrame() {
         return hasReceivedFrame;
     }
@@ -193,7 +189,7 @@ final class Link {
                 String message = "node " + peerName + " refused the connection: " + reader.readString();
                 dialer.onRefusal(new AustralisException(code, message));
                 close(message);
-                if (reader.remaining() > 0 && reader.readBoolean() && !isBridged()) {
+                if (reader.remaining() > 0 && reader.readBoolean()) {
                     messenger.getAuthenticator().recordOwnRemoval();
                 }
                 return;
@@ -327,12 +323,7 @@ final class Link {
             refusePeer(principal.createForbiddenError("service " + service));
             return;
         }
-        // The bridge secret proves any name, so it grants only what bridges need.
-        if (isBridged() && service != Service.FEED) {
-            refusePeer(new AustralisException(
-                    AustralisException.Code.FORBIDDEN, "a bridged connection does not permit service " + service));
-            return;
-        }
+
         if (principal.role() != Role.NODE && sessions.size() >= MAX_CLIENT_SESSION_COUNT) {
             refusePeer(new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,

@@ -4,8 +4,6 @@ import java.util.function.Function;
 
 /** Opens and accepts sessions. */
 public interface Messenger {
-    /** The {@code relayRegion} that stands for the clients which have made a {@link BridgeOffer} to this node. */
-    String CLIENT_BRIDGES = "";
 
     /**
      * Returns a session that opens as soon as the node is reachable, and reopens after each failure until it is closed.
@@ -15,9 +13,6 @@ public interface Messenger {
 
     /** Returns a LIVE session like {@link #connect} that always passes through a node of {@code relayRegion}. */
     Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler);
-
-    /** Returns when a client last began to offer a bridge, on the monotonic clock. */
-    long getLastBridgeOfferNanos();
 
     /** Accepts sessions of a service. An accepted session is open when {@code acceptor} gets it. */
     void listen(Service service, Function<Session, SessionHandler> acceptor);

@@ -49,11 +49,6 @@ final class MultiplexedSession implements Session {
     }
 
     @Override
-    public boolean isBridged() {
-        return link != null && link.isBridged();
-    }
-
-    @Override
     public void send(Consumer<WireWriter> encoder) {
         if (link == null) {
             return;

@@ -14,11 +14,7 @@ public enum Service {
     CATALOG_WATCH,
     REPLICA_RECOVERY,
     /** Carries a connection to a third node. The session layer uses it itself. */
-    RELAY(Permission.STATUS),
-    /** See {@link BridgeOffer}. */
-    BRIDGE_OFFER(Permission.READ),
-    /** The second hop of a connection between two nodes through a client. */
-    BRIDGED_CONNECTION(Permission.READ);
+    RELAY(Permission.STATUS);
 
     private final Permission permission;
 

@@ -22,9 +22,6 @@ public interface Session {
 
     boolean isOpen();
 
-    /** Returns whether the session is open through a client, where only the shared bridge secret proves the peer's name. */
-    boolean isBridged();
-
     /**
      * Encodes a message at once and queues it. All messages that are queued for one peer in one turn of the event loop
      * leave in one frame. Does nothing if the session is not open.

@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.australis.core.config.ClusterConfig;
@@ -52,8 +51,6 @@ public final class SessionMessenger implements Messenger {
     private @Nullable WireWriter spareBuffer;
     private Scheduler.@Nullable Timer tickTimer;
     private int ticksPerRun;
-    private @Nullable Bridges bridges;
-    private long lastBridgeOfferNanos = Long.MIN_VALUE;
     private Handshake.PeerKind peerKind = Handshake.PeerKind.CLIENT;
 
     /** See {@code Endpoints.create} for the parameters. */
@@ -73,29 +70,6 @@ public final class SessionMessenger implements Messenger {
         this.config = config;
         relaySelector = new RelaySelector(
                 name, region, config, nodeName -> hasRecentFrame(nodeName, false), environment.random());
-    }
-
-    /** Lets this node connect through clients. All nodes share {@code secret}, and no client has it. */
-    public void enableBridges(String secret) {
-        Bridges enabled = new Bridges(
-                new SealedConnection.Identity(name, secret, environment.random()),
-                this::isBridgeSecretRevoked,
-                this::acceptConnection);
-        listen(Service.BRIDGE_OFFER, session -> {
-            lastBridgeOfferNanos = getClock().monotonicNanos();
-            return enabled.acceptOffer(session);
-        });
-        listen(Service.BRIDGED_CONNECTION, enabled::acceptConnection);
-        bridges = enabled;
-    }
-
-    @Override
-    public long getLastBridgeOfferNanos() {
-        return lastBridgeOfferNanos;
-    }
-
-    Bridges getBridges() {
-        return Objects.requireNonNull(bridges, "enableBridges has not been called");
     }
 
     /** Starts accepting connections from other processes, and relaying theirs. */
@@ -241,17 +215,12 @@ public final class SessionMessenger implements Messenger {
         return new InboundConnection(this, connection);
     }
 
-    /** A removed node keeps the secret, until the update of the configuration that omits the node replaces it. */
-    private boolean isBridgeSecretRevoked() {
-        return config.nodes().stream().anyMatch(node -> authenticator.isRemovedNode(node.name()));
-    }
-
     private void closeRevokedLinks() {
         for (Link link : linksByPeer.values().stream().flatMap(List::stream).toList()) {
             if (authenticator.isRevoked(link.getPrincipal())) {
                 link.refusePeer(Authenticator.createInvalidTokenError());
-            } else if (authenticator.isOwnNodeRemoved() || (link.isBridged() && isBridgeSecretRevoked())) {
-                link.close("a node has been removed");
+            } else if (authenticator.isOwnNodeRemoved()) {
+                link.close("this node has been removed");
             }
         }
     }

@@ -38,16 +38,12 @@ public record ClusterCredentials(Path directory) {
 
     /** Creates the missing tokens. Only the nodes of a cluster without TLS have a token. */
     public void createTokens(ClusterConfig config) throws IOException {
-        for (Path file : List.of(getAdminTokenFile(), config.usesTls() ? getBridgeSecretFile() : getNodeTokenFile())) {
+        for (Path file :
+                config.usesTls() ? List.of(getAdminTokenFile()) : List.of(getAdminTokenFile(), getNodeTokenFile())) {
             if (!Files.exists(file)) {
                 SecretFiles.writeSecret(file, SecretFiles.generateSecret() + "\n");
             }
         }
-    }
-
-    /** Replaces the secret that the nodes of a cluster with TLS share. */
-    public void replaceBridgeSecret() throws IOException {
-        SecretFiles.writeSecret(getBridgeSecretFile(), SecretFiles.generateSecret() + "\n");
     }
 
     /** Creates the authority unless it exists, and issues a new key and certificate to each node. */
@@ -80,13 +76,11 @@ public record ClusterCredentials(Path directory) {
                 StandardCopyOption.REPLACE_EXISTING);
     }
 
-    /** Copies what one node of a cluster with TLS needs. The secrets are its private key and the bridge secret. */
+    /** Copies what one node of a cluster with TLS needs. The only secret is its private key. */
     public void exportForNode(String nodeName, ClusterCredentials target) throws IOException {
         exportForClient(target);
         writePair(readNodePair(nodeName), target.getNodeCertificateFile(nodeName), target.getNodeKeyFile(nodeName));
         SecretFiles.writeSecret(target.getAdminTokenHashFile(), readAdminTokenHash() + "\n");
-        SecretFiles.writeSecret(
-                target.getBridgeSecretFile(), SecretFiles.readOwnerOnlySecret(getBridgeSecretFile()) + "\n");
     }
 
     public String readAdminTokenHash() {
@@ -98,11 +92,6 @@ public record ClusterCredentials(Path directory) {
     /** Returns the secret that the nodes share, or an empty string if they have certificates instead. */
     public String readNodeToken(ClusterConfig config) {
         return config.usesTls() ? "" : SecretFiles.readOwnerOnlySecret(getNodeTokenFile());
-    }
-
-    /** Returns the secret with which nodes encrypt what a client carries between them. */
-    public String readBridgeSecret(ClusterConfig config) {
-        return SecretFiles.readOwnerOnlySecret(config.usesTls() ? getBridgeSecretFile() : getNodeTokenFile());
     }
 
     /** Returns null for a cluster without TLS. {@code nodeName} is null for a client. */
@@ -141,10 +130,6 @@ public record ClusterCredentials(Path directory) {
                 AustralisException.Code.INVALID,
                 "cannot load the certificates in " + directory + ": " + cause.getMessage(),
                 cause);
-    }
-
-    private Path getBridgeSecretFile() {
-        return directory.resolve("bridge.secret");
     }
 
     private Path getNodeTokenFile() {

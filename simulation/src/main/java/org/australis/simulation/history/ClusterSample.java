@@ -39,6 +39,16 @@ public record ClusterSample(
                                 || blockedLinks.contains(List.of(second, first))));
     }
 
+    /** Returns whether both processes run and any traffic passes directly between them, in either direction and however slowly. */
+    public boolean canExchangeTraffic(String first, String second) {
+        return isInSameComponent(first, second) && !(isSplit(first, second) && isSplit(second, first));
+    }
+
+    /** Only a slow sender's link to itself is in {@code blockedLinks}. */
+    private boolean isSplit(String sender, String receiver) {
+        return blockedLinks.contains(List.of(sender, receiver)) && !blockedLinks.contains(List.of(sender, sender));
+    }
+
     public boolean isInSameComponent(String first, String second) {
         return Objects.equals(componentIds.get(first), componentIds.get(second));
     }

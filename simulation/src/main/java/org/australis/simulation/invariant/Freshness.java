@@ -2,6 +2,7 @@ package org.australis.simulation.invariant;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +25,9 @@ import org.australis.simulation.workload.Row;
  *
  * <p>Around a fault, some input may or may not arrive in time. A row is required only if it is in the result either way:
  * because all other input in its lookback is cut off, or because the query's shape allows that conclusion.
+ *
+ * <p>While no path of nodes joins two replicas, the rows over the input of each are required, unless the other may have a
+ * superset of that input. No row is required that combines the input of both.
  */
 final class Freshness implements Invariant {
     @Override
@@ -78,6 +82,21 @@ final class Freshness implements Invariant {
     static List<Row> listRequiredRows(History history, SubscriberHistory subscriber) {
         QueryTemplate template = subscriber.getQuery().template();
         Reachability reachability = new Reachability(history, subscriber);
+        boolean isRowWise = template.getShape() == QueryTemplate.Shape.MONOTONIC && template.getLookbackNanos() == 0;
+        List<Reachability> views = isRowWise ? List.of(reachability) : reachability.listReplicaViews();
+        return views.stream()
+                .flatMap(view -> listRequiredRows(history, subscriber, view, views).stream())
+                // The subscriber delivers only one replica's version, unless the query is monotonic.
+                .filter(row -> template.getShape() == QueryTemplate.Shape.MONOTONIC
+                        || views.size() == 1
+                        || !reachability.isJoinedOnlyBySubscriber(InputData.getTick(row.time())))
+                .sorted(Comparator.comparingLong(Row::time))
+                .toList();
+    }
+
+    private static List<Row> listRequiredRows(
+            History history, SubscriberHistory subscriber, Reachability reachability, List<Reachability> views) {
+        QueryTemplate template = subscriber.getQuery().template();
         int firstTick = history.samples().firstKey() - 1;
         int lastTick = history.samples().lastKey() - 1;
         List<BitSet> unreachableTicks = new ArrayList<>();
@@ -102,7 +121,12 @@ final class Freshness implements Invariant {
             if (row.time() >= subscriber.getStartTime()
                     && boundaryArrives
                     && ((template.getShape() != QueryTemplate.Shape.GENERAL && rowsOverAllInput.contains(row))
-                            || isOtherInputCutOff(reachability, unreachableTicks, lookbackTick, resultTick))) {
+                            || views.stream()
+                                    .allMatch(view -> isOtherInputCutOff(
+                                                    view, unreachableTicks, lookbackTick, resultTick)
+                                            || (!view.equals(reachability)
+                                                    && lacksReachableInput(
+                                                            history, template, view, unreachableTicks, resultTick))))) {
                 requiredRows.add(row);
             }
         }
@@ -116,6 +140,17 @@ final class Freshness implements Invariant {
                 .anyMatch(site -> template.readsSite(site)
                         && history.isSending(site, resultTick)
                         && !unreachableTicks.get(site).get(resultTick));
+    }
+
+    /** Returns whether a site's last tick before {@code resultTick} is not in {@code unreachableTicks}, but is cut off from {@code view}. */
+    private static boolean lacksReachableInput(
+            History history, QueryTemplate template, Reachability view, List<BitSet> unreachableTicks, int resultTick) {
+        int tick = Math.max(0, resultTick - 1);
+        return IntStream.range(0, unreachableTicks.size())
+                .anyMatch(site -> template.readsSite(site)
+                        && history.isSending(site, tick)
+                        && !unreachableTicks.get(site).get(tick)
+                        && view.isCutOff(site, tick, resultTick));
     }
 
     private static boolean isOtherInputCutOff(

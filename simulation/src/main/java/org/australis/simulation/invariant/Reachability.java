@@ -1,10 +1,16 @@
 package org.australis.simulation.invariant;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.cluster.metadata.QueryEntry;
@@ -22,27 +28,73 @@ final class Reachability {
     /** The longest pane of any template, and the smallest {@code max_delay}. */
     private static final int MAX_PANE_TICKS = 10;
 
+    private static final int ALL_REPLICAS = -1;
+
     private final History history;
     private final SubscriberHistory subscriber;
     private final int delayTicks;
+    private final List<String> nodeNames;
+    private int maxSeparatedReplicaCount;
     private final Map<Integer, BitSet> reachableSitesByTick = new HashMap<>();
     private final Map<Integer, Map<String, Integer>> earliestArrivalsByTick = new HashMap<>();
 
     Reachability(History history, SubscriberHistory subscriber) {
+        this(history, subscriber, ALL_REPLICAS);
+    }
+
+    /**
+     * While no path of nodes joins the last stage's replicas, only the one at {@code replicaIndex} and those that are joined to it
+     * count. If the subscriber does not reach that replica, the first one that it reaches is used instead.
+     */
+    private Reachability(History history, SubscriberHistory subscriber, int replicaIndex) {
         this.history = history;
         this.subscriber = subscriber;
+        nodeNames = history.topology().createConfig().nodes().stream()
+                .map(ClusterConfig.Node::name)
+                .toList();
         delayTicks = (int) Math.ceilDiv(subscriber.getQuery().maxDelayNanos(), InputData.TICK_NANOS);
         Map<String, Integer> laterArrivals = Map.of();
         ClusterSample laterSample = null;
         BitSet sites = new BitSet();
+        List<String> excludedReplicas = List.of();
+        List<String> replicas = List.of();
+        Map<String, Set<String>> destinationsByProcess = Map.of();
         for (Map.Entry<Integer, ClusterSample> entry :
                 history.samples().descendingMap().entrySet()) {
-            sites = entry.getValue().equals(laterSample) ? sites : findReachableSites(entry.getValue());
-            laterSample = entry.getValue();
+            ClusterSample sample = entry.getValue();
+            if (!sample.equals(laterSample)) {
+                replicas = listOutputReplicas(sample);
+                excludedReplicas = listSeparatedReplicas(sample, replicas, Math.max(0, replicaIndex));
+                if (!excludedReplicas.isEmpty()) {
+                    maxSeparatedReplicaCount = Math.max(maxSeparatedReplicaCount, replicas.size());
+                }
+                excludedReplicas = replicaIndex == ALL_REPLICAS ? List.of() : excludedReplicas;
+                destinationsByProcess = excludedReplicas.isEmpty() ? Map.of() : findDestinations(sample);
+                sites = findReachableSites(sample, excludedReplicas);
+            }
+            laterSample = sample;
             reachableSitesByTick.put(entry.getKey(), sites);
-            laterArrivals = findEarliestArrivals(entry.getKey(), entry.getValue(), laterArrivals);
+            laterArrivals = excludedReplicas.isEmpty()
+                    ? findEarliestArrivals(entry.getKey(), sample, laterArrivals)
+                    : findEarliestArrivals(
+                            entry.getKey(),
+                            destinationsByProcess,
+                            replicas.stream()
+                                    .filter(Predicate.not(excludedReplicas::contains))
+                                    .filter(node -> sample.canExchangeTraffic(subscriber.getProcessName(), node))
+                                    .toList(),
+                            laterArrivals);
             earliestArrivalsByTick.put(entry.getKey(), laterArrivals);
         }
+    }
+
+    /** Returns the reachability through each replica of the last stage, or only this one if a path of nodes always joins them. */
+    List<Reachability> listReplicaViews() {
+        return maxSeparatedReplicaCount == 0
+                ? List.of(this)
+                : IntStream.range(0, maxSeparatedReplicaCount)
+                        .mapToObj(index -> new Reachability(history, subscriber, index))
+                        .toList();
     }
 
     /** Returns whether the site was reachable from when it sent {@code tick} until {@code max_delay} later. */
@@ -80,35 +132,68 @@ final class Reachability {
 
     /** Returns whether, while {@code tick} is due, the subscriber reaches two replicas that no path of live nodes joins. */
     boolean isJoinedOnlyBySubscriber(int tick) {
-        List<String> nodeNames = history.topology().createConfig().nodes().stream()
-                .map(ClusterConfig.Node::name)
+        return history.samples().subMap(tick, tick + 2 + delayTicks).values().stream()
+                .anyMatch(sample -> !listSeparatedReplicas(sample, listOutputReplicas(sample), 0)
+                        .isEmpty());
+    }
+
+    private List<String> listOutputReplicas(ClusterSample sample) {
+        QueryEntry query =
+                sample.catalog().find(QueryEntry.KIND, subscriber.getQuery().name());
+        return query == null ? List.of() : query.listOutputNodes();
+    }
+
+    /** Returns those of {@code replicas} that the subscriber reaches, and that no path of live nodes joins to the selected one. */
+    private List<String> listSeparatedReplicas(ClusterSample sample, List<String> replicas, int replicaIndex) {
+        List<String> linkedReplicas = replicas.stream()
+                .filter(node -> sample.isLinked(subscriber.getProcessName(), node))
                 .toList();
-        for (ClusterSample sample :
-                history.samples().subMap(tick, tick + 2 + delayTicks).values()) {
-            List<String> replicas = sample
-                    .catalog()
-                    .get(QueryEntry.KIND, subscriber.getQuery().name())
-                    .stages()
-                    .getLast()
-                    .replicasByPartition()
-                    .getFirst()
-                    .stream()
-                    .filter(node -> sample.isLinked(subscriber.getProcessName(), node))
-                    .toList();
-            List<String> joinedNodes =
-                    new ArrayList<>(replicas.stream().limit(1).toList());
-            for (int index = 0; index < joinedNodes.size(); index++) {
-                for (String node : nodeNames) {
-                    if (!joinedNodes.contains(node) && sample.isLinked(joinedNodes.get(index), node)) {
-                        joinedNodes.add(node);
-                    }
+        if (linkedReplicas.size() < 2) {
+            return List.of();
+        }
+        boolean isLinked = replicaIndex < replicas.size() && linkedReplicas.contains(replicas.get(replicaIndex));
+        Set<String> joinedNodes = findJoinedProcesses(
+                isLinked ? replicas.get(replicaIndex) : linkedReplicas.getFirst(), sample::isLinked);
+        return linkedReplicas.stream()
+                .filter(node -> !joinedNodes.contains(node))
+                .toList();
+    }
+
+    /** Returns {@code process} and the nodes to which a path of nodes leads from it. */
+    private Set<String> findJoinedProcesses(String process, BiPredicate<String, String> hasLink) {
+        Set<String> joinedProcesses = new HashSet<>(Set.of(process));
+        ArrayDeque<String> queue = new ArrayDeque<>(joinedProcesses);
+        while (!queue.isEmpty()) {
+            String sender = queue.remove();
+            for (String node : nodeNames) {
+                if (!joinedProcesses.contains(node) && hasLink.test(sender, node)) {
+                    joinedProcesses.add(node);
+                    queue.add(node);
                 }
             }
-            if (!joinedNodes.containsAll(replicas)) {
-                return true;
-            }
         }
-        return false;
+        return joinedProcesses;
+    }
+
+    /** Maps each process to itself and the nodes that its traffic can reach without passing through a client. */
+    private Map<String, Set<String>> findDestinations(ClusterSample sample) {
+        return sample.componentIds().keySet().stream()
+                .collect(Collectors.toMap(
+                        process -> process, process -> findJoinedProcesses(process, sample::canExchangeTraffic)));
+    }
+
+    /** Maps each process to the first tick at which what it holds at {@code tick} could reach one of {@code replicas}. */
+    private static Map<String, Integer> findEarliestArrivals(
+            int tick,
+            Map<String, Set<String>> destinationsByProcess,
+            List<String> replicas,
+            Map<String, Integer> laterArrivals) {
+        Map<String, Integer> arrivals = new HashMap<>();
+        destinationsByProcess.forEach((process, destinations) -> destinations.forEach(destination -> arrivals.merge(
+                process,
+                replicas.contains(destination) ? tick : laterArrivals.getOrDefault(destination, tick + 1),
+                Math::min)));
+        return arrivals;
     }
 
     /** Maps each process to the first tick at which what it holds at {@code tick} could reach the subscriber. */
@@ -129,12 +214,12 @@ final class Reachability {
         return arrivals;
     }
 
-    private BitSet findReachableSites(ClusterSample sample) {
+    private BitSet findReachableSites(ClusterSample sample, List<String> excludedReplicas) {
         QueryEntry query =
                 sample.catalog().find(QueryEntry.KIND, subscriber.getQuery().name());
         return query == null
                 ? new BitSet()
-                : new PathSearch(sample, query)
+                : new PathSearch(sample, query, excludedReplicas)
                         .findSitesThroughStage(
                                 subscriber.getProcessName(), query.stages().size() - 1);
     }
@@ -145,9 +230,11 @@ final class Reachability {
 
         private final ClusterSample sample;
         private final QueryEntry query;
+        private final List<String> excludedReplicas;
         private final Map<Replica, BitSet> sitesByReplica = new HashMap<>();
 
-        PathSearch(ClusterSample sample, QueryEntry query) {
+        PathSearch(ClusterSample sample, QueryEntry query, List<String> excludedReplicas) {
+            this.excludedReplicas = excludedReplicas;
             this.sample = sample;
             this.query = query;
         }
@@ -158,7 +245,8 @@ final class Reachability {
             for (int partition = 0; partition < fragments.size(); partition++) {
                 BitSet fragmentSites = new BitSet();
                 for (String node : fragments.get(partition)) {
-                    if (isUsable(consumer, ClusterSampler.getFragmentName(query, stage, partition), node)) {
+                    if (isUsable(consumer, ClusterSampler.getFragmentName(query, stage, partition), node)
+                            && !(stage == query.stages().size() - 1 && excludedReplicas.contains(node))) {
                         fragmentSites.or(findSitesAtReplica(new Replica(node, stage)));
                     }
                 }
