@@ -6,7 +6,6 @@ import java.util.Objects;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.dpc.WorkScheduler.Work;
 import org.australis.protocol.admin.WorkMeter;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.LatenessDetector;
@@ -28,8 +27,8 @@ import org.slf4j.LoggerFactory;
  * <tr><td>any other<td>{@code STABLE}<td>At the tentative lane's cursor, that lane is discarded.
  * </table>
  *
- * <p>Invariants: the stable lane's output frontier is the stable frontier, and it reads only stable input. Lanes are
- * created, replaced and skipped only while no step runs.
+ * <p>Invariants: the stable lane's output frontier is the stable frontier, and it reads only stable input. A lane is
+ * forked or skipped only while no step uses its program. No live lane waits for a background step of another lane.
  */
 public final class Fragment {
     private static final Logger LOG = LoggerFactory.getLogger(Fragment.class);
@@ -58,7 +57,7 @@ public final class Fragment {
     private final WorkScheduler turns;
     private final StepRunner runner;
     private final Reviser reviser;
-    private final RevisionPacer pacer;
+    private final WakeupTimer revisionTimer;
     private final SUnion.Listener listener = new UnionListener();
     private final List<Runnable> stateWaiters = new ArrayList<>();
     private Lane stableLane;
@@ -69,7 +68,6 @@ public final class Fragment {
     /** Under {@link Backlog#SKIP}, whether the stable lane has skipped input since the tentative lane was forked. */
     private boolean isSkipping;
 
-    private boolean revisionCheckScheduled;
     private boolean closed;
 
     public Fragment(
@@ -92,8 +90,8 @@ public final class Fragment {
         runner = new StepRunner(environment, resources, this::startDueRevision);
         timeline = union.getTimeline();
         lateness = new LatenessDetector(environment.clock(), timeline);
-        reviser = new Reviser(program);
-        pacer = new RevisionPacer(timeline.getDeadlineNanos());
+        reviser = new Reviser(program.lookback(), timeline.getDeadlineNanos());
+        revisionTimer = new WakeupTimer(environment, this::startDueRevision);
         unconfirmed = new UnconfirmedOutput(program);
         lastStableAdvanceNanos = environment.clock().monotonicNanos();
     }
@@ -118,15 +116,21 @@ public final class Fragment {
         return stableLane;
     }
 
-    /** Runs {@code task} as soon as no step runs and the stable lane {@link Lane#hasUsableState}, or after {@link #close}. */
+    /** Runs {@code task} as soon as the stable lane is idle and {@link Lane#hasUsableState}, or after {@link #close}. */
     public void runWithStableState(Runnable task) {
         stateWaiters.add(task);
         scheduleWork();
     }
 
-    /** Returns whether a step is on a worker thread. No lane's state may be used meanwhile, or after {@link #close} has abandoned it. */
+    /** Returns whether a worker uses the stable lane's program. Its state is unusable meanwhile, and after {@link #close}. */
     public boolean isStepRunning() {
-        return runner.isBusy();
+        return !runner.isIdle(stableLane);
+    }
+
+    /** Returns whether live input has waited for half of the deadline, and only for processing time. */
+    public boolean isBusy() {
+        return union.isLagging(getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
+                && (!runner.isIdle(getLiveLane()) || findLiveWork() != null);
     }
 
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
@@ -138,7 +142,7 @@ public final class Fragment {
 
     /** Returns whether no output is produced although input arrives: a step outlasts the deadline, or the tentative lane has failed. */
     public boolean isOutputSuspended() {
-        if (runner.getBusyNanos() > timeline.getDeadlineNanos()) {
+        if (runner.getBusyNanos(getLiveLane()) > timeline.getDeadlineNanos()) {
             return true;
         }
         return tentativeLane == null
@@ -164,6 +168,7 @@ public final class Fragment {
     public void close() {
         closed = true;
         runner.cancel();
+        revisionTimer.cancel();
         union.removeListener(listener);
         stateWaiters.forEach(environment.scheduler()::execute);
         stateWaiters.clear();
@@ -180,14 +185,14 @@ public final class Fragment {
             if (tentativeLane != null && span.from() < tentativeLane.getReadFrontier()) {
                 long to = Math.min(span.to(), tentativeLane.getReadFrontier());
                 unconfirmed.recordChange(span.from(), to);
-                reviser.recordChange(span.from(), to, isLive);
                 if (isLive) {
-                    long now = environment.clock().monotonicNanos();
-                    pacer.recordLiveChange(now, timeline.findOrigin(span.from()));
-                    pacer.recordLiveChange(now, timeline.findOrigin(span.to() - 1));
-                    if (pacer.allowsRevision(now)) {
-                        environment.scheduler().execute(Fragment.this::startDueRevision);
-                    }
+                    long origin = timeline.findOrigin(span.from());
+                    reviser.recordLiveChange(
+                            span.from(),
+                            to,
+                            origin == OriginTimeline.NO_ORIGIN ? origin : origin + timeline.getDeadlineNanos());
+                } else {
+                    reviser.recordBacklogChange(span.from(), to);
                 }
                 scheduleRevisionCheck();
             }
@@ -195,16 +200,16 @@ public final class Fragment {
     }
 
     private void scheduleWork() {
-        if (closed || runner.isBusy()) {
+        if (closed) {
             return;
         }
-        if (backlog == Backlog.SKIP) {
+        if (backlog == Backlog.SKIP && runner.isIdle(stableLane)) {
             skipBacklog();
         }
-        while (!closed && !stateWaiters.isEmpty() && stableLane.hasUsableState()) {
+        while (!closed && !stateWaiters.isEmpty() && runner.isIdle(stableLane) && stableLane.hasUsableState()) {
             stateWaiters.removeFirst().run();
         }
-        turns.scheduleTurn();
+        turns.scheduleTurns();
     }
 
     /** Once the stable lane has skipped input, it computes nothing that the tentative lane has passed. */
@@ -222,54 +227,75 @@ public final class Fragment {
         }
     }
 
+    /** Returns the work that extends the newest output, if input allows any. */
+    private @Nullable Work findLiveWork() {
+        long stableFrontier = stableLane.getOutputFrontier();
+        boolean isLate = lateness.isLate(stableFrontier, tentativeLane != null);
+        if (tentativeLane != null) {
+            if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
+                return Work.TENTATIVE;
+            }
+            return backlog == Backlog.SKIP && !isSkipping && canStepStableLane() ? Work.STABLE : null;
+        }
+        if (canStepStableLane()
+                && (stableFrontier >= liveInput.getLiveFrom()
+                        || (isLate && liveInput.isWithinLookback(stableFrontier)))) {
+            return Work.STABLE;
+        }
+        return isLate && union.getTentativeFrontier() > liveInput.findMinTentativeStart(stableFrontier)
+                ? Work.FORK
+                : null;
+    }
+
+    /** A revision of backlog that has reached live input could never catch up with the tentative lane in the background. */
+    private boolean hasRevision(boolean isLive) {
+        Reviser.Revision revision = reviser.getRevision();
+        return revision != null
+                && isLive == (revision.isLive() || revision.lane().getCursor() >= liveInput.getLiveFrom());
+    }
+
     private final class WorkSource implements WorkScheduler.Source {
         @Override
         public @Nullable Work findForegroundWork() {
-            if (closed || runner.isBusy()) {
+            if (closed || runner.isBusy(false)) {
                 return null;
             }
-            long stableFrontier = stableLane.getOutputFrontier();
-            boolean isLate = lateness.isLate(stableFrontier, tentativeLane != null);
-            if (tentativeLane != null) {
-                if (canConfirm()) {
-                    return Work.CONFIRM;
-                }
-                if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
-                    return Work.TENTATIVE;
-                }
-                if (backlog == Backlog.SKIP && !isSkipping && canStepStableLane()) {
-                    return Work.STABLE;
-                }
-                Reviser.Revision revision = reviser.getRevision();
-                return revision != null
-                                && revision.isLive()
-                                && pacer.isUrgent(environment.clock().monotonicNanos())
-                        ? Work.REVISION
-                        : null;
+            if (tentativeLane != null && canConfirm() && runner.isIdle(stableLane)) {
+                return Work.CONFIRM;
             }
-
-            if (canStepStableLane()
-                    && (stableFrontier >= liveInput.getLiveFrom()
-                            || (isLate && liveInput.isWithinLookback(stableFrontier)))) {
-                return Work.STABLE;
-            }
-            return isLate
-                            && union.getTentativeFrontier()
-                                    > liveInput.findMinTentativeStart(stableLane.getOutputFrontier())
-                    ? Work.FORK
+            Work work = findLiveWork();
+            work = work == null && hasRevision(true) ? Work.REVISION : work;
+            return work != null
+                            && (runner.isIdle(getLane(work))
+                                    || (work == Work.FORK && !stableLane.needsFork(findTentativeStart())))
+                    ? work
                     : null;
         }
 
         @Override
-        public @Nullable Work findBackgroundWork() {
-            if (closed || runner.isBusy()) {
+        public @Nullable Work prepareBackgroundWork() {
+            if (closed || runner.isBusy(true)) {
                 return null;
             }
-            Reviser.Revision revision = reviser.getRevision();
-            if (canStepStableLane() && (revision == null || !revision.isLive())) {
-                return Work.STABLE;
+            Work work = canStepStableLane() ? Work.STABLE : hasRevision(false) ? Work.REVISION : null;
+            if (work == null || !runner.isIdle(getLane(work))) {
+                return null;
             }
-            return revision != null ? Work.REVISION : null;
+            Work liveWork = findLiveWork();
+            if (liveWork == Work.STABLE || liveWork == Work.FORK) {
+                return null;
+            }
+            Lane lane = getLane(work);
+            if ((tentativeLane != null && lane.sharesProgramWith(tentativeLane))
+                    || (hasRevision(true) && lane.sharesProgramWith(getLane(Work.REVISION)))) {
+                try {
+                    lane.separateProgram();
+                } catch (RuntimeException exception) {
+                    new LaneListener(work, lane).onFailure(exception);
+                    return null;
+                }
+            }
+            return work;
         }
 
         @Override
@@ -279,7 +305,7 @@ public final class Fragment {
 
         @Override
         public long getBackgroundOrder() {
-            return reviser.hasLiveWork() ? Timestamps.BEGINNING : stableLane.getCursor();
+            return stableLane.getCursor();
         }
 
         @Override
@@ -294,7 +320,7 @@ public final class Fragment {
             } catch (RuntimeException exception) {
                 laneListener.onFailure(exception);
             }
-            return runner.isBusy();
+            return runner.isBusy(backgroundSlot != null);
         }
 
         @Override
@@ -331,12 +357,7 @@ public final class Fragment {
             };
             long stableFrontier = work == Work.STABLE ? union.getStableFrontier() : Timestamps.BEGINNING;
             Lane.Step step = lane.prepareStep(union.getInput(), limit, stableFrontier);
-            WorkMeter.Purpose purpose = switch (work) {
-                case STABLE -> WorkMeter.Purpose.STABLE;
-                case TENTATIVE -> WorkMeter.Purpose.TENTATIVE;
-                default -> WorkMeter.Purpose.REVISION;
-            };
-            meter.recordStep(step.describeWork(backlog == Backlog.SKIP, purpose));
+            meter.recordStep(step.describeWork(backlog == Backlog.SKIP, work.getPurpose()));
             runner.runStep(step, backgroundSlot, turns.findTimeoutNanos(work), this);
         }
 
@@ -376,13 +397,17 @@ public final class Fragment {
                     Timestamps.format(lane.getReadFrontier()),
                     error.getMessage());
             if (work == Work.REVISION) {
-                reviser.finishRevision();
+                reviser.finishRevision(environment.clock().monotonicNanos());
                 scheduleRevisionCheck();
             } else {
                 liveInput.recordFailedStep(lane.getReadFrontier());
                 discardTentativeLane();
             }
         }
+    }
+
+    private Lane getLiveLane() {
+        return tentativeLane != null ? tentativeLane : stableLane;
     }
 
     private Lane getLane(Work work) {
@@ -446,6 +471,10 @@ public final class Fragment {
     }
 
     private void discardTentativeLane() {
+        runner.abandonStep(getLiveLane());
+        if (reviser.getRevision() != null) {
+            runner.abandonStep(getLane(Work.REVISION));
+        }
         tentativeLane = null;
         isSkipping = false;
         unconfirmed = new UnconfirmedOutput(program);
@@ -459,14 +488,25 @@ public final class Fragment {
                 && environment.clock().monotonicNanos() - lastStableAdvanceNanos > durationNanos;
     }
 
+    private long findTentativeStart() {
+        return liveInput.findTentativeStart(stableLane.getOutputFrontier());
+    }
+
     private void forkTentativeLane() {
-        long stableFrontier = stableLane.getOutputFrontier();
-        long outputFrom = liveInput.findTentativeStart(stableFrontier);
-        tentativeLane = stableLane.branch(outputFrom);
-        if (backlog == Backlog.PROCESS) {
-            reviser.recordChange(stableFrontier, outputFrom, false);
+        long outputFrom = findTentativeStart();
+        tentativeLane = tryBranch(stableLane, outputFrom);
+        if (tentativeLane != null && backlog == Backlog.PROCESS) {
+            reviser.recordBacklogChange(stableLane.getOutputFrontier(), outputFrom);
             scheduleRevisionCheck();
         }
+    }
+
+    /** As {@link Lane#branch}, but returns null if that needs a state that a step is using. */
+    private @Nullable Lane tryBranch(Lane base, long outputFrom) {
+        if (runner.isIdle(base)) {
+            return base.branch(outputFrom);
+        }
+        return base.needsFork(outputFrom) ? null : base.branchIndependently(outputFrom);
     }
 
     private long findRevisionLimit() {
@@ -481,54 +521,55 @@ public final class Fragment {
         Lane lane = revision.lane();
         boolean isFinished = lane.getOutputFrontier() >= findRevisionLimit();
         if (isFinished) {
-            if (lane.getOutputFrontier()
-                    == Objects.requireNonNull(tentativeLane).getOutputFrontier()) {
+            if (lane.getOutputFrontier() == getLiveLane().getOutputFrontier()) {
                 // The earlier output proves nothing about the state of this lane.
                 unconfirmed.recordChange(revision.change().from(), lane.getOutputFrontier());
+                runner.abandonStep(getLiveLane());
                 tentativeLane = lane;
             }
-            reviser.finishRevision();
-            if (revision.isLive()) {
-                pacer.recordLiveRevisionEnd(environment.clock().monotonicNanos());
-                // An input that is always late has a live change at every check, so backlog must use the gaps.
-                if (!reviser.hasLiveWork()) {
-                    startRevision();
-                }
-            }
+            reviser.finishRevision(environment.clock().monotonicNanos());
         }
         scheduleRevisionCheck();
         return isFinished;
     }
 
+    /** A live change is due at a known time, but the stable lane can become blocked at any. */
     private void scheduleRevisionCheck() {
-        if (revisionCheckScheduled || !reviser.hasPendingChanges()) {
-            return;
+        if (reviser.hasPendingChanges()) {
+            revisionTimer.requestWakeup(Math.min(
+                    hasLiveRevision() ? Long.MAX_VALUE : reviser.findLiveDueNanos(),
+                    environment.clock().monotonicNanos()
+                            + environment.timeouts().heartbeatIntervalNanos()));
         }
-        revisionCheckScheduled = true;
-        environment.scheduler().schedule(RevisionPacer.CHECK_INTERVAL_NANOS, () -> {
-            revisionCheckScheduled = false;
-            startDueRevision();
-        });
     }
 
-    private boolean startRevision() {
-        return reviser.startRevision(
-                stableLane,
-                union.getStableFrontier(),
-                isStableLaneBlocked(
-                        tentativeLane != null && tentativeLane.lacksCurrentInput()
-                                ? BLOCKED_NANOS
-                                : BLOCKED_WITH_ALL_INPUT_NANOS));
+    private boolean hasLiveRevision() {
+        Reviser.Revision revision = reviser.getRevision();
+        return revision != null && revision.isLive();
     }
 
     private void startDueRevision() {
-        if (!closed && !runner.isBusy()) {
-            long now = environment.clock().monotonicNanos();
-            if (reviser.hasPendingChanges() && pacer.allowsRevision(now) && startRevision()) {
-                pacer.recordStart(now);
-            }
-            scheduleRevisionCheck();
-            scheduleWork();
+        if (closed) {
+            return;
         }
+        long now = environment.clock().monotonicNanos();
+        if (reviser.hasPendingChanges()) {
+            Reviser.Revision previous = reviser.getRevision();
+            long blockedNanos = getLiveLane().lacksCurrentInput() ? BLOCKED_NANOS : BLOCKED_WITH_ALL_INPUT_NANOS;
+            reviser.startDueRevision(
+                    now,
+                    stableLane,
+                    union.getStableFrontier(),
+                    () -> isStableLaneBlocked(blockedNanos),
+                    this::tryBranch);
+            if (previous != null && !previous.equals(reviser.getRevision())) {
+                runner.abandonStep(previous.lane());
+            }
+        }
+        // A due revision that has not started waits for a step, whose end calls this method.
+        if (reviser.findLiveDueNanos() > now) {
+            scheduleRevisionCheck();
+        }
+        scheduleWork();
     }
 }

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
 import org.australis.protocol.admin.WorkMeter;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>While a {@link Step} is unfinished, only the getters of positions and statistics may be called.
  */
 public final class Lane {
-    private final FragmentProgram program;
+    private FragmentProgram program;
     /** Null until an empty lane needs it. */
     private @Nullable Pipeline pipeline;
 
@@ -56,12 +58,40 @@ public final class Lane {
     /** Creates a lane that emits from a time at or after this lane's output frontier, by the cheaper of fork and warm-up. */
     Lane branch(long newOutputFrom) {
         Lane branch = createEmpty(program, newOutputFrom);
-        if (branch.cursor <= cursor) {
+        if (needsFork(newOutputFrom)) {
             branch = new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
             branch.absences.addAll(absences);
         }
         branch.errorCount = errorCount;
         return branch;
+    }
+
+    /** Returns whether {@link #branch} uses this lane's state. */
+    boolean needsFork(long newOutputFrom) {
+        return program.findWarmUpStart(newOutputFrom) <= cursor;
+    }
+
+    /** As {@link #branch} if that needs no fork, but with a program of its own. A step may be running. */
+    Lane branchIndependently(long newOutputFrom) {
+        Lane branch = createEmpty(program.recompile(), newOutputFrom);
+        branch.errorCount = errorCount;
+        return branch;
+    }
+
+    /** Returns whether the two lanes must not run at the same time. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean sharesProgramWith(Lane other) {
+        return program == other.program;
+    }
+
+    /** Copies the state into a program of its own, so that the lane can run at the same time as any other. */
+    void separateProgram() {
+        program = program.recompile();
+        if (pipeline != null) {
+            WireWriter state = new WireWriter();
+            pipeline.writeCheckpoint(state);
+            pipeline = program.factory().restore(new WireReader(state.toByteArray()));
+        }
     }
 
     /** Makes the lane emit from a later time on. Its state is discarded if a warm-up from empty state is shorter. */
@@ -167,6 +197,10 @@ public final class Lane {
             interrupted = true;
             operators = getPipeline();
             previousErrorCount = operators.getErrorCount();
+        }
+
+        Lane getLane() {
+            return Lane.this;
         }
 
         public int getRowCount() {

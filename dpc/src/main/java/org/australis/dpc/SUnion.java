@@ -4,13 +4,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.australis.core.io.Environment;
-import org.australis.core.io.Scheduler;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.OriginTimeline;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The serializing input operator. It reduces the boundaries of all channels to one stable and one tentative frontier,
@@ -36,7 +34,7 @@ public final class SUnion {
     private final OriginTimeline timeline;
     private final TimeGrid boundaryGrid;
     private final TurnQueue turns;
-    private final HealingWait healingWait = new HealingWait();
+    private final WakeupTimer deadlineTimer;
     private final Set<Listener> listeners = new LinkedHashSet<>();
     private long stableFrontier = Timestamps.BEGINNING;
     private long tentativeFrontier = Timestamps.BEGINNING;
@@ -44,8 +42,7 @@ public final class SUnion {
     private long lastAdvanceNanos;
     private boolean late;
     private boolean refreshScheduled;
-    private Scheduler.@Nullable Timer deadlineTimer;
-    private long timerNanos = Long.MAX_VALUE;
+
     private boolean closed;
 
     /**
@@ -59,6 +56,7 @@ public final class SUnion {
         this.input = input;
         timeline = new OriginTimeline(deadlineNanos);
         turns = new TurnQueue(environment.scheduler());
+        deadlineTimer = new WakeupTimer(environment, this::refresh);
     }
 
     /** Records that a channel has received a span, which its source sent at {@code originNanos}. */
@@ -104,12 +102,10 @@ public final class SUnion {
 
     public void close() {
         closed = true;
-        if (deadlineTimer != null) {
-            deadlineTimer.cancel();
-        }
+        deadlineTimer.cancel();
     }
 
-    /** Returns how far a tentative lane may read: it waits for each channel that has not missed a deadline. */
+    /** Returns how far a tentative lane may read: it waits for each channel that is busy or has not missed a deadline. */
     long getTentativeFrontier() {
         return tentativeFrontier;
     }
@@ -158,17 +154,15 @@ public final class SUnion {
         long overdueFrontier = timeline.getOverdueFrontier();
         long stable = input.getStableLimit();
         long available = timeline.getLiveFrontier();
-        int absentCount = 0;
+
         for (InputProgress channel : input.getChannels()) {
             stable = Math.min(stable, channel.getStableFrontier());
             long live = channel.getLiveFrontier();
-            if (live >= overdueFrontier) {
+            if (live >= overdueFrontier || channel.isProducerBusy()) {
                 available = Math.min(available, live);
-            } else {
-                absentCount++;
             }
         }
-        available = healingWait.update(now, absentCount) ? overdueFrontier : available;
+
         if (stable > exactStableFrontier) {
             exactStableFrontier = stable;
             lastAdvanceNanos = now;
@@ -192,21 +186,8 @@ public final class SUnion {
 
     /** A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary. */
     private void armDeadlineTimer() {
-        long deadlineNanos = Math.min(
+        deadlineTimer.requestWakeup(Math.min(
                 timeline.findNextDeadline(stableFrontier),
-                exactStableFrontier > stableFrontier ? lastAdvanceNanos + GRID_FLUSH_NANOS : Long.MAX_VALUE);
-        if (deadlineNanos >= timerNanos) {
-            return;
-        }
-        if (deadlineTimer != null) {
-            deadlineTimer.cancel();
-        }
-        timerNanos = deadlineNanos;
-        deadlineTimer = environment
-                .scheduler()
-                .schedule(Math.max(0, deadlineNanos - environment.clock().monotonicNanos()), () -> {
-                    timerNanos = Long.MAX_VALUE;
-                    refresh();
-                });
+                exactStableFrontier > stableFrontier ? lastAdvanceNanos + GRID_FLUSH_NANOS : Long.MAX_VALUE));
     }
 }

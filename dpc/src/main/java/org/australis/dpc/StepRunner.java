@@ -1,5 +1,7 @@
 package org.australis.dpc;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.core.io.Environment;
@@ -7,8 +9,9 @@ import org.australis.protocol.admin.Futures;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the steps of one fragment, one at a time, because its lanes share state. A step that is expected to be short runs
- * on the event loop, since waking a worker would cost more. Any other runs on a worker. See journal/worker-steps.md.
+ * Runs the steps of one fragment: at most one live step and one background step at a time, and never two of one program. A step
+ * that is expected to be short runs on the event loop, since waking a worker would cost more. Any other runs on a worker.
+ * See journal/worker-steps.md.
  */
 final class StepRunner {
     /** Receives the outcome of a step on the event loop. */
@@ -42,18 +45,28 @@ final class StepRunner {
 
     private record Result(@Nullable EncodedBucket output, long durationNanos) {}
 
-    private record Run(Lane.Step step, CostEstimator cost, Listener listener) {}
+    /** A step that waits for a worker or runs on one. Once it is abandoned, its outcome is ignored. */
+    private static final class Run {
+        final Lane.Step step;
+        final CostEstimator cost;
+        final Listener listener;
+        final long startNanos;
+        boolean isAbandoned;
+
+        Run(Lane.Step step, CostEstimator cost, Listener listener, long startNanos) {
+            this.step = step;
+            this.cost = cost;
+            this.listener = listener;
+            this.startNanos = startNanos;
+        }
+    }
 
     private final Environment environment;
     private final StepResources resources;
     private final Runnable idleListener;
     private final CostEstimator liveCost = new CostEstimator();
     private final CostEstimator backgroundCost = new CostEstimator();
-    /** The step that waits for a worker or runs on one. */
-    private @Nullable Run workerRun;
-
-    private long busyStartNanos;
-    private boolean isCancelled;
+    private final List<Run> workerRuns = new ArrayList<>(2);
 
     /** {@code idleListener} runs after each step that {@link #runStep} has left to a worker. */
     StepRunner(Environment environment, StepResources resources, Runnable idleListener) {
@@ -62,14 +75,25 @@ final class StepRunner {
         this.idleListener = idleListener;
     }
 
-    /** Returns whether a step is waiting for a worker or running on one. No lane may be changed or forked meanwhile. */
-    boolean isBusy() {
-        return workerRun != null;
+    /** Returns whether a step of that priority is waiting for a worker or running on one. */
+    boolean isBusy(boolean isBackground) {
+        for (Run run : workerRuns) {
+            if (run.cost.equals(backgroundCost) == isBackground) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    /** Returns for how long {@link #isBusy} has held, or 0. */
-    long getBusyNanos() {
-        return isBusy() ? environment.clock().monotonicNanos() - busyStartNanos : 0;
+    /** Returns whether no step uses the lane's program. Only then may the lane be run, changed or forked. */
+    boolean isIdle(Lane lane) {
+        return findRun(lane) == null;
+    }
+
+    /** Returns for how long the lane has not been idle, or 0. */
+    long getBusyNanos(Lane lane) {
+        Run run = findRun(lane);
+        return run == null ? 0 : environment.clock().monotonicNanos() - run.startNanos;
     }
 
     /**
@@ -79,45 +103,64 @@ final class StepRunner {
      * @param timeoutNanos live steps get their workers in the order of their deadlines
      */
     void runStep(Lane.Step step, WorkerSlots.@Nullable Slot backgroundSlot, long timeoutNanos, Listener listener) {
-        Run run = new Run(step, backgroundSlot == null ? liveCost : backgroundCost, listener);
-        busyStartNanos = environment.clock().monotonicNanos();
-        if (environment.scheduler().canRunOnLoop(run.cost().estimateNanos(step.getRowCount()))) {
+        Run run = new Run(
+                step,
+                backgroundSlot == null ? liveCost : backgroundCost,
+                listener,
+                environment.clock().monotonicNanos());
+        if (environment.scheduler().canRunOnLoop(run.cost.estimateNanos(step.getRowCount()))) {
             if (backgroundSlot != null) {
                 backgroundSlot.release();
             }
             finishStep(run, () -> computeStep(step, false));
             return;
         }
-        workerRun = run;
+        workerRuns.add(run);
         if (backgroundSlot != null) {
             startWorker(run, backgroundSlot, false);
         } else {
-            resources.liveSlots().acquire(busyStartNanos + timeoutNanos, slot -> startWorker(run, slot, false));
+            resources.liveSlots().acquire(run.startNanos + timeoutNanos, slot -> startWorker(run, slot, false));
         }
     }
 
-    /** Abandons the running step, whose lane stays interrupted. No listener is called afterwards. */
+    /** Ignores the outcome of the lane's step, if it has one. The lane then stays interrupted. */
+    void abandonStep(Lane lane) {
+        workerRuns.forEach(run -> run.isAbandoned |= run.step.getLane().equals(lane));
+    }
+
+    /** Abandons all steps, and makes them end soon. */
     void cancel() {
-        isCancelled = true;
-        if (workerRun != null) {
-            workerRun.step().cancel();
+        for (Run run : workerRuns) {
+            run.isAbandoned = true;
+            run.step.cancel();
         }
+    }
+
+    private @Nullable Run findRun(Lane lane) {
+        for (Run run : workerRuns) {
+            if (run.step.getLane().sharesProgramWith(lane)) {
+                return run;
+            }
+        }
+        return null;
     }
 
     private void startWorker(Run run, WorkerSlots.Slot slot, boolean allowsLargeOutput) {
-        if (isCancelled) {
+        Consumer<Supplier<Result>> finisher = outcome -> {
+            workerRuns.remove(run);
+            if (!run.isAbandoned) {
+                finishStep(run, outcome);
+            }
+            idleListener.run();
+        };
+        if (run.isAbandoned) {
             slot.release();
+            workerRuns.remove(run);
+            idleListener.run();
             return;
         }
-        Consumer<Supplier<Result>> finisher = outcome -> {
-            if (!isCancelled) {
-                workerRun = null;
-                finishStep(run, outcome);
-                idleListener.run();
-            }
-        };
         Futures.addCallbacks(
-                slot.runOnWorker(() -> computeStep(run.step(), allowsLargeOutput)),
+                slot.runOnWorker(() -> computeStep(run.step, allowsLargeOutput)),
                 value -> finisher.accept(() -> value),
                 error -> finisher.accept(() -> {
                     throw error;
@@ -133,16 +176,16 @@ final class StepRunner {
     private void finishStep(Run run, Supplier<Result> outcome) {
         try {
             Result result = outcome.get();
-            if (run.step().needsLargeOutput()) {
-                workerRun = run;
-                resources.largeOutputSlots().acquire(busyStartNanos, slot -> startWorker(run, slot, true));
+            if (run.step.needsLargeOutput()) {
+                workerRuns.add(run);
+                resources.largeOutputSlots().acquire(run.startNanos, slot -> startWorker(run, slot, true));
                 return;
             }
-            run.cost().recordStep(run.step().getRowCount(), result.durationNanos());
-            run.step().advanceLane();
-            run.listener().onOutput(result.output());
+            run.cost.recordStep(run.step.getRowCount(), result.durationNanos());
+            run.step.advanceLane();
+            run.listener.onOutput(result.output());
         } catch (RuntimeException exception) {
-            run.listener().onFailure(exception);
+            run.listener.onFailure(exception);
         }
     }
 }

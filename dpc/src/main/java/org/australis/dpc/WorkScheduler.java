@@ -9,26 +9,15 @@ final class WorkScheduler {
     private static final long FOREGROUND_SLICE_NANOS = 3 * Timestamps.MILLISECOND;
     private static final int MAX_FOREGROUND_STEP_COUNT = 16;
 
-    /** A fragment whose live steps keep a worker busy has no idle moment, so its background work gets a step after this many. */
-    private static final int MAX_CONSECUTIVE_WORKER_STEP_COUNT = 4;
-
-    /** What a fragment can do next. */
-    enum Work {
-        STABLE,
-        CONFIRM,
-        FORK,
-        TENTATIVE,
-        REVISION
-    }
-
-    /** The fragment. It finds no work while it is closed or a step is on a worker. */
+    /** The fragment. */
     interface Source {
         /** Returns what must run now to keep the output fresh. */
         @Nullable
         Work findForegroundWork();
 
+        /** Returns what should run on spare cores. Its lane then shares no program with a live one. */
         @Nullable
-        Work findBackgroundWork();
+        Work prepareBackgroundWork();
 
         /** Returns the cursor of the lane that {@code work} uses. */
         long getPosition(Work work);
@@ -48,7 +37,7 @@ final class WorkScheduler {
     private final Source source;
     private boolean foregroundScheduled;
     private boolean backgroundScheduled;
-    private int consecutiveWorkerStepCount;
+
     private long busyNanos;
 
     WorkScheduler(Environment environment, WorkerSlots backgroundSlots, SUnion union, Source source) {
@@ -58,15 +47,13 @@ final class WorkScheduler {
         this.source = source;
     }
 
-    void scheduleTurn() {
-        if (foregroundScheduled) {
-            return;
-        }
-        Work work = source.findForegroundWork();
+    void scheduleTurns() {
+        Work work = foregroundScheduled ? null : source.findForegroundWork();
         if (work != null) {
             foregroundScheduled = true;
             union.getTurns().submit(findTimeoutNanos(work), source.getPosition(work), this::runForegroundTurn);
-        } else if (!backgroundScheduled && source.findBackgroundWork() != null) {
+        }
+        if (source.prepareBackgroundWork() != null && !backgroundScheduled) {
             backgroundScheduled = true;
             long order = source.getBackgroundOrder();
             backgroundSlots.acquire(
@@ -89,17 +76,9 @@ final class WorkScheduler {
     /** Runs several small steps, so that a lane catches up even if its turn comes less often than its boundaries. */
     private void runForegroundTurn() {
         long startNanos = environment.clock().monotonicNanos();
-        Work work =
-                consecutiveWorkerStepCount >= MAX_CONSECUTIVE_WORKER_STEP_COUNT ? source.findBackgroundWork() : null;
-        if (work == null) {
-            work = source.findForegroundWork();
-        } else {
-            consecutiveWorkerStepCount = -1;
-        }
+        Work work = source.findForegroundWork();
         for (int count = 0; work != null && count < MAX_FOREGROUND_STEP_COUNT; count++) {
-            consecutiveWorkerStepCount = source.runWork(work, null)
-                    ? Math.min(consecutiveWorkerStepCount + 1, MAX_CONSECUTIVE_WORKER_STEP_COUNT)
-                    : 0;
+            source.runWork(work, null);
             work = environment.clock().monotonicNanos() - startNanos < FOREGROUND_SLICE_NANOS
                     ? source.findForegroundWork()
                     : null;
@@ -112,7 +91,7 @@ final class WorkScheduler {
 
     private void runBackgroundTurn(WorkerSlots.Slot slot) {
         backgroundScheduled = false;
-        Work work = source.findBackgroundWork();
+        Work work = source.prepareBackgroundWork();
         if (work == null || !source.runWork(work, slot)) {
             slot.release();
         }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.io.Environment;
@@ -18,6 +19,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
@@ -122,9 +124,12 @@ class FragmentTest {
                 -1,
                 List.of(),
                 List.of(count));
+        Supplier<PipelineFactory> compiler =
+                () -> PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20));
         FragmentProgram program = new FragmentProgram(
                 "test",
-                PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20)),
+                compiler.get(),
+                compiler,
                 0,
                 SECOND,
                 MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0),

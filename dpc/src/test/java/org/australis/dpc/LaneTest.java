@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
@@ -15,6 +16,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.InputProgress;
 import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
@@ -89,9 +91,12 @@ class LaneTest {
                 -1,
                 List.of(),
                 List.of(count));
+        Supplier<PipelineFactory> compiler =
+                () -> PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20));
         FragmentProgram program = new FragmentProgram(
                 "test",
-                PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20)),
+                compiler.get(),
+                compiler,
                 0,
                 SECOND,
                 MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0),

@@ -262,7 +262,7 @@ public final class QuerySubscription {
             successor = successor != null ? successor : connect(latest, feed);
             successor.setFetchPostponed(true);
             successor.setReplicas(latest.outputNodes());
-            successor.poll(false, 0);
+            successor.poll();
         }
         if (isReplacementAnnounced()
                 ? now >= nextDescribeNanos - DESCRIBE_PERIOD_NANOS + REPLACEMENT_DESCRIBE_PERIOD_NANOS
@@ -279,7 +279,7 @@ public final class QuerySubscription {
     private void pollReceiver(AdminMethods.QueryDescription description, Feed currentFeed) {
         FeedReceiver current = receiver != null ? receiver : connect(description, currentFeed);
         receiver = current;
-        current.poll(false, 0);
+        current.poll();
         long frontier = currentFeed.getStableFrontier();
         updateStall();
         deliverEvents();

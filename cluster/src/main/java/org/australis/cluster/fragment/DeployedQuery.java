@@ -25,6 +25,7 @@ import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.exchange.FeedReceiver;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -152,22 +153,22 @@ final class DeployedQuery {
     }
 
     /**
-     * Returns the ingest members from which a chain reads a scan, home members first. All chains of a query prefer the
-     * same one, which then scans once for all of them.
+     * Returns the ingest members from which a chain reads a scan, home members first. Consecutive chains prefer different
+     * ones, so their digests compare two executions of the scan.
      */
-    List<String> listScanMembers(ClusterConfig config, int scan, String region) {
+    List<String> listScanMembers(ClusterConfig config, int scan, String region, int chain) {
         PartitionEntry partition = catalog.getSnapshot()
                 .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
         if (partition == null) {
             return List.of();
         }
-        return ScanMembers.listByPreference(config, partition, entry.id());
+        return ScanMembers.listByPreference(config, partition, entry.id() + chain);
     }
 
-    /** Returns whether some chain reads a scan from {@code node} when nothing has failed. */
+    /** Returns whether {@code node} runs a scan when nothing has failed. */
     boolean prefersScanMember(ClusterConfig config, int scan, String region, String node) {
-        int index = listScanMembers(config, scan, region).indexOf(node);
-        return index == 0 || (index > 0 && !allowsFailover());
+        int index = listScanMembers(config, scan, region, 0).indexOf(node);
+        return index >= 0 && (index < FeedReceiver.RUNNING_REPLICA_COUNT || !allowsFailover());
     }
 
     /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */
@@ -186,6 +187,7 @@ final class DeployedQuery {
                         ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
                         : identity.fragment(),
                 createFactory(step),
+                () -> createFactory(step),
                 entry.computeInputStart(step),
                 getStep(step).lookback(),
                 identity,

@@ -33,11 +33,12 @@ final class FeedSessionHandler implements SessionHandler {
         switch (feedRequest) {
             case FeedRequest.Subscribe request -> {
                 FeedProvider provider = host.findProvider(request.feed(), request.from());
-                if (provider == null || broadcaster != null) {
+                if (provider == null || (subscribedFeed != null && !subscribedFeed.equals(request.feed()))) {
                     onClose(session);
                     session.close();
                     return;
                 }
+                onClose(session);
                 subscribedFeed = request.feed();
                 broadcaster = provider.getBroadcaster(request.feed().consumerPartition());
                 broadcaster.addSubscriber(session, request.from());

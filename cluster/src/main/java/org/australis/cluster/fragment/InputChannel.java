@@ -72,6 +72,11 @@ final class InputChannel implements InputProgress {
         return receiver.isFetchingStable();
     }
 
+    @Override
+    public boolean isProducerBusy() {
+        return receiver.isProducerBusy();
+    }
+
     /** As {@link Feed#findStepEnd}. No step crosses the producer's start. */
     long findStepEnd(long from, long limit, int maxRowCount) {
         return from < producerStart ? Math.min(limit, producerStart) : feed.findStepEnd(from, limit, maxRowCount);

@@ -120,6 +120,8 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     /** Polls the fragment, and publishes the stall if a silence has begun or ended. */
     void poll() {
         fragment.poll();
+        boolean isBusy = isRunning() && fragment.isBusy();
+        broadcasters.forEach(broadcaster -> broadcaster.setBusy(isBusy));
         if (isSilent() != wasSilent) {
             publishStall();
         }

@@ -31,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The channels of a stage replica for one version of its tables' streams, with their SUnion. */
 final class StageInputs implements FragmentInput, FeedReceiver.Listener {
-    /** A scan that is half a deadline, and at least this far, behind the other inputs is also requested from another ingest member. */
-    private static final long MIN_LAG_NANOS = 600 * Timestamps.MILLISECOND;
-    /** More slow inputs than this show a general overload, which further scans would deepen. */
-    private static final int MAX_HEDGED_SLOW_COUNT = 2;
-
     /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
     private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
 
@@ -58,6 +53,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     private final Set<InputChannel> versionChannels = new HashSet<>();
 
     private final SUnion union;
+    private boolean hasBusyProducer;
 
     /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
     StageInputs(
@@ -109,20 +105,20 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
     }
 
     void poll() {
-        long deadlineNanos = query.getEntry().stages().get(id.stage()).deadlineNanos();
-        long lagNanos = Math.max(MIN_LAG_NANOS, deadlineNanos / 2);
-        int slowCount = 0;
+        boolean hadBusyProducer = hasBusyProducer;
+        hasBusyProducer = false;
         for (InputChannel channel : channels) {
-            if (union.isLagging(channel.getLiveFrontier(), lagNanos)
-                    && channel.getReceiver().isAnyReplicaProducing()) {
-                slowCount++;
-            }
+            channel.getReceiver().poll();
+            hasBusyProducer |= channel.isProducerBusy();
         }
-        for (InputChannel channel : channels) {
-            boolean isLagging =
-                    slowCount <= MAX_HEDGED_SLOW_COUNT && union.isLagging(channel.getLiveFrontier(), lagNanos);
-            channel.getReceiver().poll(isLagging, deadlineNanos / 4);
+        if (hadBusyProducer || hasBusyProducer) {
+            union.scheduleRefresh();
         }
+    }
+
+    /** Returns whether some channel is waited for beyond the deadline, as of the last {@link #poll}. */
+    boolean hasBusyProducer() {
+        return hasBusyProducer;
     }
 
     /** Returns whether some channel has input beyond its stable frontier. */
@@ -347,7 +343,11 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                         List.copyOf(getSitesByRegion(scan).getOrDefault(region, Set.of())),
                         "",
                         start),
-                () -> query.listScanMembers(endpoint.config(), scan, region)));
+                () -> query.listScanMembers(
+                        endpoint.config(),
+                        scan,
+                        region,
+                        query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name()))));
     }
 
     /** A site can join a region without a fence, and so without new channels. */

@@ -159,6 +159,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                     fragment != null && fragment.isOutputSuspended()
                             ? describeOwnAbsence()
                             : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
+            boolean isBusy = currentInputs.hasBusyProducer() || (fragment != null && fragment.isBusy());
+            output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(isBusy));
             checkUpstreams(currentInputs);
         }
         controlBacklog();
@@ -535,6 +537,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private void closeInputs() {
+        output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(false));
         backlog = null;
         if (fragment != null) {
             idleLane = fragment.getStableLane();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.EncodedEntry;
@@ -34,6 +35,7 @@ import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
 import org.australis.dpc.StepResources;
 import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.plan.PlanNode;
@@ -165,9 +167,12 @@ final class ScanFixture implements FragmentOutput {
                 new PartitionId("events", "region"), false, streams, Timestamps.END, 0, SECOND, TimeGrid.FINEST);
         input = new ScanInput(environment, key, store.getView(), this::restartScan);
         input.start();
+        Supplier<PipelineFactory> compiler =
+                () -> PipelineCompiler.compile(PLAN, new PipelineOptions(0, Map.of(), 1 << 20));
         FragmentProgram program = new FragmentProgram(
                 "test",
-                PipelineCompiler.compile(PLAN, new PipelineOptions(0, Map.of(), 1 << 20)),
+                compiler.get(),
+                compiler,
                 0,
                 lookback,
                 input.describeBacklog(),

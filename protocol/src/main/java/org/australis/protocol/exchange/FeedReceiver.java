@@ -1,7 +1,6 @@
 package org.australis.protocol.exchange;
 
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
@@ -26,9 +25,8 @@ public final class FeedReceiver {
     /** Three heartbeat intervals and some jitter. */
     static final long HEDGE_SILENCE_NANOS = 350 * Timestamps.MILLISECOND;
 
-    private static final long HEDGE_RELEASE_NANOS = 100 * Timestamps.MILLISECOND;
-    /** After healing, all replicas become reachable at once. The others wait at least this long for the first to deliver. */
-    private static final long RECONNECT_STAGGER_NANOS = 700 * Timestamps.MILLISECOND;
+    /** This many of a producer's replicas run whether or not one has failed. */
+    public static final int RUNNING_REPLICA_COUNT = 2;
 
     static final long LONG_OUTAGE_NANOS = 2 * Timestamps.SECOND;
     /** How long a tentative segment waits for the better version that another replica is likely to send. */
@@ -38,7 +36,7 @@ public final class FeedReceiver {
     public enum Mode {
         /** All of them, so that a failure costs no time. For thin feeds. */
         ALL_REPLICAS,
-        /** The first in the list, and the next ones while it does not deliver. For scans. */
+        /** One, as {@link ReplicaSelector} decides. For scans. */
         FIRST_HEALTHY
     }
 
@@ -68,18 +66,16 @@ public final class FeedReceiver {
     private final BacklogFetcher fetcher;
     private final ConfirmationQueue confirmations;
     private final RelayedRoutes relayedRoutes;
-    private final LagProbe lagProbe = new LagProbe();
+    private final ReplicaSelector selector;
     private final StallDetector stallDetector = new StallDetector();
     private final RecentVersions recentVersions = new RecentVersions();
-    private List<String> replicaNames = List.of();
-    private List<Upstream> upstreams = List.of();
+
     private long checkpointTime = Timestamps.BEGINNING;
     private Span acceptedSpan = new Span(Timestamps.BEGINNING, Timestamps.END);
     private long spanEnd = Timestamps.END;
-    private long lastHedgeNanos;
+
     private long lastHealthyNanos;
-    private long lastRedoNanos = Long.MIN_VALUE / 2;
-    private long staggerNanos = RECONNECT_STAGGER_NANOS;
+
     private boolean usesRelays;
     private @Nullable SegmentMerger merger;
     private boolean closed;
@@ -90,6 +86,7 @@ public final class FeedReceiver {
         this.feed = feed;
         this.mode = mode;
         this.listener = listener;
+        selector = new ReplicaSelector(this, endpoint, feed, mode);
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
         confirmations =
                 new ConfirmationQueue(endpoint.environment(), this::applyConfirmation, () -> acceptProgress(false));
@@ -125,15 +122,8 @@ public final class FeedReceiver {
 
     /** Sets the producer's replicas, in order of preference. */
     public void setReplicas(List<String> nodeNames) {
-        if (!closed && !nodeNames.equals(replicaNames)) {
-            replicaNames = nodeNames;
-            lastHedgeNanos = endpoint.monotonicNanos();
-            // A replica that delivers is kept until the ones before it in the new order have taken over.
-            int count = mode == Mode.ALL_REPLICAS ? nodeNames.size() : 1;
-            for (Upstream upstream : upstreams) {
-                count = Math.max(count, nodeNames.indexOf(upstream.getNodeName()) + 1);
-            }
-            subscribeToFirst(count);
+        if (!closed && !nodeNames.equals(selector.getReplicaNames())) {
+            selector.setReplicas(nodeNames);
             if (usesRelays) {
                 relayedRoutes.setReplicas(nodeNames);
                 updateRelays();
@@ -141,40 +131,28 @@ public final class FeedReceiver {
         }
     }
 
-    /**
-     * Reacts to failed replicas.
-     *
-     * @param isLagging whether the consumer's other inputs are well ahead of this one
-     * @param silenceTimeoutNanos how long the consumer can afford to wait for a silent replica
-     */
-    public void poll(boolean isLagging, long silenceTimeoutNanos) {
+    /** Reacts to failed replicas. */
+    public void poll() {
         if (closed) {
             return;
         }
-        if (mode == Mode.FIRST_HEALTHY) {
-            staggerNanos = Math.max(RECONNECT_STAGGER_NANOS, 5 * silenceTimeoutNanos / 2);
-            if (endpoint.monotonicNanos() - lastHealthyNanos > 3 * LONG_OUTAGE_NANOS && !isAnyReplicaProducing()) {
-                lagProbe.skipProbe(endpoint.monotonicNanos());
-            }
-            updateHedge(
-                    lagProbe.update(endpoint.monotonicNanos(), isLagging),
-                    Math.max(HEDGE_SILENCE_NANOS, silenceTimeoutNanos));
-        }
+        selector.poll();
         updateRelays();
-        for (Segment segment : recentVersions.removeDueSegments(upstreams, endpoint.monotonicNanos())) {
+        for (Segment segment :
+                recentVersions.removeDueSegments(selector.getActiveUpstreams(), endpoint.monotonicNanos())) {
             if (!closed && !feed.findSpansLackingInputOf(segment).isEmpty()) {
                 updateFeed(segment, () -> feed.replaceSpansLackingInputOf(segment), OriginTimeline.NO_ORIGIN, true);
             }
         }
         if (!closed) {
-            fetcher.poll(upstreams);
+            fetcher.poll(selector.getActiveUpstreams());
         }
     }
 
     /** Tells the producer that it may discard its output before {@code time}. */
     public void reportCheckpoint(long time) {
         checkpointTime = time;
-        upstreams.forEach(upstream -> upstream.send(new FeedRequest.Checkpoint(time)));
+        selector.getUpstreams().forEach(upstream -> upstream.send(new FeedRequest.Checkpoint(time)));
     }
 
     /**
@@ -182,7 +160,7 @@ public final class FeedReceiver {
      * returns what a replica is stalled on or, if all are silent, {@code producer}. Returns null while first connecting.
      */
     public @Nullable List<MissingInput> findStallCause(long maxDelayNanos, MissingInput producer) {
-        return stallDetector.findCause(endpoint.monotonicNanos(), maxDelayNanos, upstreams, producer);
+        return stallDetector.findCause(endpoint.monotonicNanos(), maxDelayNanos, selector.getUpstreams(), producer);
     }
 
     /** Returns when the newest input was sent, or {@link OriginTimeline#NO_ORIGIN}. */
@@ -193,18 +171,18 @@ public final class FeedReceiver {
     /** Returns the reason if every replica has failed and their stable output has been received; otherwise null. */
     public @Nullable String findFailure() {
         String reason = null;
-        for (Upstream upstream : upstreams) {
+        for (Upstream upstream : selector.getUpstreams()) {
             reason = upstream.getFailure();
             if (reason == null || upstream.getStableFrontier() > feed.getStableFrontier()) {
                 return null;
             }
         }
-        return upstreams.size() == replicaNames.size() ? reason : null;
+        return selector.isComplete() ? reason : null;
     }
 
     /** Returns the earliest time that the responsive replicas can serve, as far as their refusals have shown. */
     public long findRetainedFrom() {
-        return upstreams.stream()
+        return selector.getUpstreams().stream()
                 .filter(upstream -> upstream.isConnecting() || upstream.isResponsive(HEDGE_SILENCE_NANOS))
                 .mapToLong(Upstream::getRetainedFrom)
                 .min()
@@ -213,9 +191,10 @@ public final class FeedReceiver {
 
     /** Returns whether every replica has refused a fetch, because it has trimmed what follows the stable frontier. */
     public boolean isTrimmedEverywhere() {
-        return !upstreams.isEmpty()
-                && upstreams.size() == replicaNames.size()
-                && upstreams.stream().allMatch(upstream -> upstream.getRetainedFrom() > feed.getStableFrontier());
+        return !selector.getUpstreams().isEmpty()
+                && selector.isComplete()
+                && selector.getUpstreams().stream()
+                        .allMatch(upstream -> upstream.getRetainedFrom() > feed.getStableFrontier());
     }
 
     /** Abandons the current fetch and holds back new ones, or allows them again. */
@@ -226,7 +205,6 @@ public final class FeedReceiver {
     /** Notes that the consumer's stable lane advances, so that it needs no tentative history. */
     public void recordConsumerProgress() {
         fetcher.recordConsumerProgress();
-        lastRedoNanos = endpoint.monotonicNanos();
     }
 
     public boolean isFetchingStable() {
@@ -235,27 +213,32 @@ public final class FeedReceiver {
 
     /** Returns whether a replica has announced stable segments that the feed lacks. */
     public boolean hasStableBacklog() {
-        return upstreams.stream().anyMatch(upstream -> upstream.getStableFrontier() > feed.getStableFrontier());
+        return selector.getActiveUpstreams().stream()
+                .anyMatch(upstream -> upstream.getStableFrontier() > feed.getStableFrontier());
     }
 
-    public boolean isAnyReplicaProducing() {
-        for (Upstream upstream : upstreams) {
-            if (upstream.isProducing(HEDGE_SILENCE_NANOS)) {
-                return true;
-            }
+    /** Returns whether the replicas that could deliver the next segment are reachable, and all short of processing time. */
+    public boolean isProducerBusy() {
+        boolean isBusy = false;
+        for (Upstream upstream : selector.getActiveUpstreams()) {
+            isBusy |= upstream.isBusy() && upstream.isProducing(HEDGE_SILENCE_NANOS);
         }
-        return false;
+        return isBusy
+                && selector.getActiveUpstreams().stream()
+                        .noneMatch(upstream -> !upstream.isBusy()
+                                && upstream.hasDeliveredSegment()
+                                && upstream.isProducing(HEDGE_SILENCE_NANOS));
     }
 
     public boolean areAllReplicasResponsive() {
-        return upstreams.stream().allMatch(upstream -> upstream.isResponsive(HEDGE_SILENCE_NANOS));
+        return selector.getUpstreams().stream().allMatch(upstream -> upstream.isResponsive(HEDGE_SILENCE_NANOS));
     }
 
     public void close() {
         closed = true;
         confirmations.clear();
         fetcher.close();
-        subscribeToFirst(0);
+        selector.close();
         relayedRoutes.close();
     }
 
@@ -263,20 +246,16 @@ public final class FeedReceiver {
         return feedId;
     }
 
-    /** Returns how long a replica whose session has just opened waits before it is subscribed to. */
-    long findSubscriptionDelay(Upstream upstream) {
-        int index = upstreams.indexOf(upstream);
-        if (mode == Mode.ALL_REPLICAS
-                || index == 0
-                || endpoint.monotonicNanos() - lastHealthyNanos <= LONG_OUTAGE_NANOS) {
-            return 0;
-        }
-        // A relayed route has already taken longer to connect.
-        return index < 0 ? RECONNECT_STAGGER_NANOS / 2 : staggerNanos;
+    /** After healing, relayed routes open together with the direct ones, which should deliver first. */
+    long findRelayDelay() {
+        return mode == Mode.ALL_REPLICAS || endpoint.monotonicNanos() - lastHealthyNanos <= LONG_OUTAGE_NANOS
+                ? 0
+                : HEDGE_SILENCE_NANOS;
     }
 
     void subscribe(Upstream upstream) {
-        upstream.send(new FeedRequest.Subscribe(feedId, feed.getStableFrontier()));
+        upstream.send(
+                new FeedRequest.Subscribe(feedId, upstream.isActive() ? feed.getStableFrontier() : Timestamps.END));
         if (checkpointTime != Timestamps.BEGINNING) {
             upstream.send(new FeedRequest.Checkpoint(checkpointTime));
         }
@@ -295,7 +274,7 @@ public final class FeedReceiver {
                     .schedule(WORSE_SEGMENT_DELAY_NANOS, () -> mergeLive(sender, segment, originNanos, isRevision));
         } else {
             mergeLive(sender, segment, originNanos, isRevision);
-            fetcher.fetchStable(upstreams);
+            fetcher.fetchStable(selector.getActiveUpstreams());
         }
     }
 
@@ -329,12 +308,14 @@ public final class FeedReceiver {
         if (skippedSegments) {
             fetcher.recordSkippedSegments(feed.getLiveFrontier());
         }
-        fetcher.fetchStable(upstreams);
+        fetcher.fetchStable(selector.getActiveUpstreams());
     }
 
     private void mergeLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
 
-        if (merger == null && upstreams.size() > 1 && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
+        if (merger == null
+                && selector.getActiveUpstreams().size() > 1
+                && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
             recentVersions.addSegment(segment.loadIntoMemory(), sender, endpoint.monotonicNanos());
         }
         updateFeed(segment, () -> acceptSegment(segment, isRevision), originNanos, true);
@@ -356,10 +337,11 @@ public final class FeedReceiver {
         }
         boolean anyProducing = false;
         boolean anySilent = false;
-        for (Upstream upstream : upstreams) {
+        for (Upstream upstream : selector.getUpstreams()) {
             anyProducing |= upstream.isProducing(HEDGE_SILENCE_NANOS);
             anySilent |= !upstream.isConnecting() && !upstream.isResponsive(HEDGE_SILENCE_NANOS);
         }
+        lastHealthyNanos = anyProducing ? endpoint.monotonicNanos() : lastHealthyNanos;
         if (mode == Mode.ALL_REPLICAS) {
             relayedRoutes.openAllRoutes();
         } else if (anySilent && !anyProducing) {
@@ -390,7 +372,7 @@ public final class FeedReceiver {
     /** Returns whether a replica with a more complete view is still producing tentative output. */
     private boolean isBetterVersionLikely(Segment segment) {
         int weight = MissingInputs.weighAbsentInput(segment.missing());
-        for (Upstream upstream : upstreams) {
+        for (Upstream upstream : selector.getActiveUpstreams()) {
             if (upstream.getAbsentWeight() < weight
                     && upstream.getLiveFrontier() > feed.getStableFrontier()
                     && upstream.isProducing(HEDGE_SILENCE_NANOS)) {
@@ -398,72 +380,5 @@ public final class FeedReceiver {
             }
         }
         return false;
-    }
-
-    /**
-     * Subscribes to the replicas up to the first healthy one. If none is, it adds those up to the next whose node is known
-     * to be alive, which is all of them if their region has failed. Each added replica repeats the producer's work.
-     */
-    private void updateHedge(boolean isLagging, long silenceTimeoutNanos) {
-        int healthyIndex = 0;
-        while (healthyIndex < upstreams.size()
-                && (isLagging || !isHealthy(upstreams.get(healthyIndex), silenceTimeoutNanos))) {
-            healthyIndex++;
-        }
-        long now = endpoint.monotonicNanos();
-        if (healthyIndex >= upstreams.size() - 1) {
-            lastHedgeNanos = now;
-        }
-        if (healthyIndex < upstreams.size()) {
-            lastHealthyNanos = now;
-            // A member that has restarted does not know when its uncommitted input was sent, so it would hold
-            // that input too long. Once it delivers, the others have delivered everything older.
-            if (now - lastHedgeNanos > HEDGE_RELEASE_NANOS
-                    && upstreams.get(healthyIndex).hasDeliveredSegment()) {
-                subscribeToFirst(healthyIndex + 1);
-            }
-        } else if (upstreams.size() < replicaNames.size()
-                && !upstreams.getLast().isConnecting()
-                && !isProbablyBusy(now, silenceTimeoutNanos)) {
-            boolean isNextAlive = silenceTimeoutNanos > HEDGE_SILENCE_NANOS
-                    && endpoint.messenger().isResponsive(replicaNames.get(upstreams.size()));
-            subscribeToFirst(isNextAlive ? upstreams.size() + 1 : replicaNames.size());
-        }
-    }
-
-    /** During a correction, a connected replica gets a second timeout: starting its scans elsewhere would delay that node too. */
-    private boolean isProbablyBusy(long now, long silenceTimeoutNanos) {
-        return now - lastRedoNanos < LONG_OUTAGE_NANOS
-                && now - lastHealthyNanos < silenceTimeoutNanos
-                && upstreams.getLast().isResponsive(Long.MAX_VALUE);
-    }
-
-    private boolean isHealthy(Upstream upstream, long silenceTimeoutNanos) {
-        for (int index = 0; index < upstreams.size(); index++) {
-            Upstream other = upstreams.get(index);
-            if (upstream.hasJustLostInput()
-                    || upstream.isBehind(other, silenceTimeoutNanos)
-                    || (other.getAbsentWeight() < upstream.getAbsentWeight()
-                            && other.hasDeliveredSegment()
-                            && other.isProducing(silenceTimeoutNanos))) {
-                return false;
-            }
-        }
-        return upstream.isProducing(silenceTimeoutNanos) && upstream.getRetainedFrom() <= feed.getStableFrontier();
-    }
-
-    private void subscribeToFirst(int count) {
-        List<Upstream> obsolete = new ArrayList<>(upstreams);
-        List<Upstream> selected = new ArrayList<>();
-        for (String nodeName : replicaNames.subList(0, Math.min(count, replicaNames.size()))) {
-            Upstream upstream = obsolete.stream()
-                    .filter(candidate -> candidate.getNodeName().equals(nodeName))
-                    .findFirst()
-                    .orElseGet(() -> new Upstream(this, endpoint, nodeName, null));
-            obsolete.remove(upstream);
-            selected.add(upstream);
-        }
-        obsolete.forEach(Upstream::close);
-        upstreams = selected;
     }
 }

@@ -12,6 +12,7 @@ import org.australis.core.wire.WireWriter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 import org.australis.protocol.feed.OriginTimeline;
 import org.australis.protocol.feed.Segment;
 import org.australis.protocol.session.Session;
@@ -60,6 +61,8 @@ public final class LiveBroadcaster {
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
     private long replacementBoundary = Timestamps.END;
+    private int absentWeight = FeedMessage.Progress.NO_SEGMENT;
+    private boolean isBusy;
     private boolean progressScheduled;
 
     public LiveBroadcaster(Endpoint endpoint, long stableFrontier) {
@@ -100,7 +103,10 @@ public final class LiveBroadcaster {
             }
             stableFrontier = Math.max(stableFrontier, segment.to());
         }
-        liveFrontier = Math.max(liveFrontier, segment.to());
+        if (segment.to() > liveFrontier) {
+            liveFrontier = segment.to();
+            setAbsentWeight(MissingInputs.weighAbsentInput(segment.missing()));
+        }
         pushMessage(
                 new FeedMessage.Data(segment.loadIntoMemory(), originNanos, isRevision),
                 segment.to(),
@@ -137,6 +143,14 @@ public final class LiveBroadcaster {
         }
     }
 
+    /** Declares whether output is late for lack of processing time, so that consumers wait for it. */
+    public void setBusy(boolean newIsBusy) {
+        if (isBusy != newIsBusy) {
+            isBusy = newIsBusy;
+            scheduleProgress();
+        }
+    }
+
     /** Declares where a later version of the query takes over. {@code Timestamps.END} means that none does. */
     public void announceReplacement(long boundary) {
         if (boundary != replacementBoundary) {
@@ -157,6 +171,14 @@ public final class LiveBroadcaster {
     public void close() {
         subscribers.keySet().forEach(Session::close);
         subscribers.clear();
+    }
+
+    /** The other subscribers see it in the segment. */
+    private void setAbsentWeight(int weight) {
+        if (weight != absentWeight) {
+            absentWeight = weight;
+            subscribers.values().forEach(subscriber -> subscriber.needsProgress |= subscriber.from == Timestamps.END);
+        }
     }
 
     private void scheduleProgress() {
@@ -190,9 +212,13 @@ public final class LiveBroadcaster {
             }
         }
         if (subscriber.needsProgress && session.isWritable()) {
-            session.send(
-                    new FeedMessage.Progress(stableFrontier, liveFrontier, stalledOn, subscriber.skippedSegments)
-                            ::write);
+            session.send(new FeedMessage.Progress(
+                    stableFrontier,
+                    liveFrontier,
+                    stalledOn,
+                    subscriber.skippedSegments && subscriber.from != Timestamps.END,
+                    absentWeight,
+                    isBusy)::write);
             subscriber.needsProgress = false;
             subscriber.skippedSegments = false;
             if (replacementBoundary != Timestamps.END) {

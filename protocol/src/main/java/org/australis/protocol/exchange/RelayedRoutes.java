@@ -102,7 +102,7 @@ final class RelayedRoutes {
 
     private void setOpen(Route route, boolean isOpen) {
         if (isOpen && route.upstream == null) {
-            route.upstream = new Upstream(receiver, endpoint, route.targetName, route.region);
+            route.upstream = new Upstream(receiver, endpoint, route.targetName, route.region, true);
         } else if (!isOpen && route.upstream != null) {
             route.upstream.close();
             route.upstream = null;

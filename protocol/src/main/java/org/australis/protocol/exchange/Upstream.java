@@ -25,7 +25,7 @@ final class Upstream implements SessionHandler {
     private static final long CONNECT_GRACE_NANOS = 700 * Timestamps.MILLISECOND;
 
     private static final Logger LOG = LoggerFactory.getLogger(Upstream.class);
-    private static final long COMPARISON_NANOS = Timestamps.SECOND;
+
     private static final long FETCH_RETRY_NANOS = Timestamps.SECOND;
 
     private final FeedReceiver receiver;
@@ -41,15 +41,20 @@ final class Upstream implements SessionHandler {
     private long liveFrontier = Timestamps.BEGINNING;
     private long retainedFrom = Timestamps.BEGINNING;
     private long nextFetchNanos;
-    private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
+
     private int absentWeight;
-    private long comparisonEndNanos = Long.MIN_VALUE;
+    private boolean isActive;
+    private boolean isBusy;
+    private long lastBusyNanos = Long.MIN_VALUE / 2;
+    private long lastUnhealthyNanos = Long.MIN_VALUE / 2;
     private List<MissingInput> stalledOn = List.of();
     private @Nullable String failure;
 
     private Scheduler.@Nullable Timer subscriptionTimer;
 
-    Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName, @Nullable String relayRegion) {
+    Upstream(
+            FeedReceiver receiver, Endpoint endpoint, String nodeName, @Nullable String relayRegion, boolean isActive) {
+        this.isActive = isActive;
         this.relayRegion = relayRegion;
         this.receiver = receiver;
         this.endpoint = endpoint;
@@ -82,14 +87,34 @@ final class Upstream implements SessionHandler {
         return absentWeight;
     }
 
-    /** Returns whether the replica's newest input was sent more than {@code lagNanos} before that of {@code other}. */
-    boolean isBehind(Upstream other, long lagNanos) {
-        return other.newestOriginNanos > newestOriginNanos + lagNanos;
+    /** Returns whether the replica is asked for segments, and not only for its condition. */
+    boolean isActive() {
+        return isActive;
     }
 
-    /** Returns whether the replica has just begun to lack input, which another replica may have. */
-    boolean hasJustLostInput() {
-        return endpoint.monotonicNanos() < comparisonEndNanos;
+    /** An active replica sends the segments that end after {@code resumeTime}. */
+    void setActive(boolean newIsActive, long resumeTime) {
+        isActive = newIsActive;
+        hasDeliveredSegment = false;
+        // The announcements of a standby are not ordered with any segment.
+        stableFrontier = Timestamps.BEGINNING;
+        send(new FeedRequest.Subscribe(receiver.getFeedId(), isActive ? resumeTime : Timestamps.END));
+    }
+
+    boolean isBusy() {
+        return isBusy;
+    }
+
+    boolean wasBusyWithin(long durationNanos) {
+        return isBusy || endpoint.monotonicNanos() - lastBusyNanos < durationNanos;
+    }
+
+    void recordUnhealthy() {
+        lastUnhealthyNanos = endpoint.monotonicNanos();
+    }
+
+    long getLastUnhealthyNanos() {
+        return lastUnhealthyNanos;
     }
 
     /** Returns how long ago the replica sent the last frame that has arrived. */
@@ -106,7 +131,7 @@ final class Upstream implements SessionHandler {
         return failure;
     }
 
-    /** Returns whether a segment has arrived since the session last opened. */
+    /** Returns whether a segment has arrived since the session last opened or became active. */
     boolean hasDeliveredSegment() {
         return hasDeliveredSegment;
     }
@@ -145,7 +170,7 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onOpen(Session opened) {
-        long delayNanos = receiver.findSubscriptionDelay(this);
+        long delayNanos = relayRegion == null ? 0 : receiver.findRelayDelay();
         if (delayNanos == 0) {
             receiver.subscribe(this);
         } else {
@@ -170,17 +195,14 @@ final class Upstream implements SessionHandler {
                 hasDeliveredSegment = true;
                 if (segment.to() > liveFrontier) {
                     liveFrontier = segment.to();
-                    int weight = MissingInputs.weighAbsentInput(segment.missing());
-                    comparisonEndNanos =
-                            weight > absentWeight ? endpoint.monotonicNanos() + COMPARISON_NANOS : comparisonEndNanos;
-                    absentWeight = weight;
+                    absentWeight = MissingInputs.weighAbsentInput(segment.missing());
                 }
                 if (segment.isStable()) {
                     stableFrontier = Math.max(stableFrontier, segment.to());
                 }
                 long origin = data.originNanos();
                 long localOrigin = origin == OriginTimeline.NO_ORIGIN ? origin : source.toLocalNanos(origin);
-                newestOriginNanos = Math.max(newestOriginNanos, localOrigin);
+
                 receiver.acceptLive(this, segment, localOrigin, data.isRevision());
             }
             case FeedMessage.Progress progress -> {
@@ -189,6 +211,9 @@ final class Upstream implements SessionHandler {
                 stableFrontier = progress.stableFrontier();
                 liveFrontier = progress.liveFrontier();
                 stalledOn = progress.stalledOn();
+                absentWeight = progress.absentWeight();
+                lastBusyNanos = isBusy ? endpoint.monotonicNanos() : lastBusyNanos;
+                isBusy = progress.isBusy();
                 receiver.acceptProgress(progress.skippedSegments());
             }
             case FeedMessage.Confirm confirmation -> {

@@ -22,9 +22,19 @@ public sealed interface FeedMessage {
      * @param liveFrontier the end of the newest segment
      * @param stalledOn the unreachable input if no input reaches the producer; otherwise empty
      * @param skippedSegments whether earlier live segments were not sent on this session
+     * @param absentWeight {@link MissingInputs#weighAbsentInput} of the newest segment, or {@link #NO_SEGMENT}
+     * @param isBusy whether output is late only because the producer, or one before it, lacks processing time
      */
-    record Progress(long stableFrontier, long liveFrontier, List<MissingInput> stalledOn, boolean skippedSegments)
-            implements FeedMessage {}
+    record Progress(
+            long stableFrontier,
+            long liveFrontier,
+            List<MissingInput> stalledOn,
+            boolean skippedSegments,
+            int absentWeight,
+            boolean isBusy)
+            implements FeedMessage {
+        public static final int NO_SEGMENT = Integer.MAX_VALUE;
+    }
 
     /** The stable rows of a span that was sent as tentative have this digest. It also announces the span's end as the stable frontier. */
     record Confirm(Span span, long digest) implements FeedMessage {}
@@ -62,6 +72,8 @@ public sealed interface FeedMessage {
                 writer.writeLong(message.liveFrontier());
                 MissingInputCodec.write(writer, message.stalledOn());
                 writer.writeBoolean(message.skippedSegments());
+                writer.writeVarLong(message.absentWeight());
+                writer.writeBoolean(message.isBusy());
             }
             case Confirm message -> {
                 writer.writeByte(7);
@@ -96,7 +108,12 @@ public sealed interface FeedMessage {
             case 0 -> new Data(Segment.read(reader), reader.readLong(), reader.readBoolean());
             case 1 ->
                 new Progress(
-                        reader.readLong(), reader.readLong(), MissingInputCodec.read(reader), reader.readBoolean());
+                        reader.readLong(),
+                        reader.readLong(),
+                        MissingInputCodec.read(reader),
+                        reader.readBoolean(),
+                        reader.readVarInt(),
+                        reader.readBoolean());
             case 2 -> new FetchDone();
             case 3 -> new Trimmed(reader.readLong());
             case 4 -> new Failed(reader.readString());

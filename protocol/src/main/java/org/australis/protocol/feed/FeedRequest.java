@@ -5,7 +5,10 @@ import org.australis.core.wire.WireWriter;
 
 /** A message from a consumer to a producer. */
 public sealed interface FeedRequest {
-    /** Asks for the live segments that end after {@code from}. It is the first message of a LIVE session. */
+    /**
+     * Asks for the live segments that end after {@code from}, so {@code Timestamps.END} asks only for the producer's condition. It is
+     * the first message of a LIVE session, and may be repeated for the same feed.
+     */
     record Subscribe(FeedId feed, long from) implements FeedRequest {}
 
     /** Asks for the best known content of a span, on a BULK session. One fetch is outstanding at a time. */

@@ -3,12 +3,15 @@ package org.australis.protocol.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.feed.Feed;
@@ -30,6 +33,9 @@ class FeedReceiverTest {
 
     private final TestNetwork network = new TestNetwork();
     private final SimulatedWorld world = network.world;
+    /** The replicas that are asked for segments. */
+    private final Set<LiveBroadcaster> activeReplicas = new HashSet<>();
+
     private final LiveBroadcaster second = serveFeed(network.startNode("b"));
     private final Endpoint consumer = network.startNode("c");
     private final Feed feed = new Feed(consumer.storage(), "feed", 0);
@@ -52,19 +58,60 @@ class FeedReceiverTest {
     }
 
     @Test
-    void hedgeIsKeptUntilARestartedReplicaDelivers() {
+    void secondReplicaStaysActiveUntilARestartedReplicaDelivers() {
         startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
-        assertThat(second.hasSubscribers()).isFalse();
+        assertThat(activeReplicas).containsExactly(first);
         world.getProcess("a").crash();
+        activeReplicas.remove(first);
         world.runFor(SECOND);
         first = serveFeed(network.restartNode("a"));
         world.runFor(5 * SECOND);
-        assertThat(first.hasSubscribers()).isTrue();
-        assertThat(second.hasSubscribers()).isTrue();
+        assertThat(activeReplicas).containsExactlyInAnyOrder(first, second);
         publishVersion(first, 1, List.of("1"));
         assertThat(readValue()).isEqualTo(1);
         world.runFor(2 * SECOND);
-        assertThat(second.hasSubscribers()).isFalse();
+        assertThat(activeReplicas).containsExactly(first);
+    }
+
+    @Test
+    void switchesFromABusyReplicaOnlyToOneThatIsNot() {
+        FeedReceiver receiver = startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
+        first.setBusy(true);
+        second.setBusy(true);
+        world.runFor(5 * SECOND);
+        assertThat(activeReplicas).containsExactly(first);
+        assertThat(receiver.isProducerBusy()).isTrue();
+
+        second.setBusy(false);
+        world.runFor(SECOND);
+        publishVersion(first, 1, List.of("1"));
+        publishVersion(second, 1, List.of("1"));
+
+        assertThat(activeReplicas).containsExactly(second);
+        assertThat(receiver.isProducerBusy()).isFalse();
+    }
+
+    @Test
+    void busyReplicaIsNotWaitedForOnceItIsUnreachable() {
+        FeedReceiver receiver = startReceiver(FeedReceiver.Mode.ALL_REPLICAS);
+        first.setBusy(true);
+        world.runFor(SECOND);
+        assertThat(receiver.isProducerBusy()).isTrue();
+
+        world.getNetwork().isolate("a");
+        world.runFor(SECOND);
+
+        assertThat(receiver.isProducerBusy()).isFalse();
+    }
+
+    @Test
+    void switchesToAStandbyThatLacksLessInput() {
+        startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
+        publishVersion(second, 2, List.of("1"));
+        publishVersion(first, 1, List.of("1", "2"));
+
+        assertThat(activeReplicas).containsExactly(second);
+        assertThat(readValue()).isEqualTo(2);
     }
 
     private void publishIncomparableVersions() {
@@ -88,7 +135,7 @@ class FeedReceiverTest {
         return feed.read(0, 10).getFirst().decodeRows().getLongs(0)[0];
     }
 
-    private void startReceiver(FeedReceiver.Mode mode) {
+    private FeedReceiver startReceiver(FeedReceiver.Mode mode) {
         FeedReceiver receiver =
                 new FeedReceiver(consumer, new FeedId.Stage(1, 0, 0, 0), feed, mode, new FeedReceiver.Listener() {
                     @Override
@@ -103,17 +150,23 @@ class FeedReceiverTest {
                     }
                 });
         receiver.setReplicas(List.of("a", "b"));
-        consumer.scheduler().scheduleRepeatedly(SECOND / 20, () -> receiver.poll(false, 0));
+        consumer.scheduler().scheduleRepeatedly(SECOND / 20, receiver::poll);
         world.runFor(SECOND);
+        return receiver;
     }
 
-    private static LiveBroadcaster serveFeed(Endpoint endpoint) {
+    private LiveBroadcaster serveFeed(Endpoint endpoint) {
         LiveBroadcaster broadcaster = new LiveBroadcaster(endpoint, 0);
         endpoint.messenger().listen(Service.FEED, _ -> new SessionHandler() {
             @Override
             public void onMessage(Session session, WireReader message) {
                 if (FeedRequest.read(message) instanceof FeedRequest.Subscribe request) {
                     broadcaster.addSubscriber(session, request.from());
+                    if (request.from() == Timestamps.END) {
+                        activeReplicas.remove(broadcaster);
+                    } else {
+                        activeReplicas.add(broadcaster);
+                    }
                 }
             }
 
