@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.australis.simulation.invariant.ViolationError;
 import org.australis.simulation.overload.OverloadSimulation;
+import org.australis.simulation.overload.Trigger;
 import org.australis.simulation.random.FaultKind;
 import org.australis.simulation.random.RandomSimulation;
 import org.australis.simulation.random.Soak;
@@ -55,6 +56,14 @@ final class SoakCommand implements Callable<Integer> {
     @Nullable
     Integer utilizationPercent;
 
+    @Option(
+            names = "--triggers",
+            paramLabel = "TRIGGER",
+            split = ",",
+            description =
+                    "The causes of overload, which the seeds take in turn: ${COMPLETION-CANDIDATES}. Default: all.")
+    List<Trigger> triggers = List.of(Trigger.values());
+
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
@@ -72,6 +81,8 @@ final class SoakCommand implements Callable<Integer> {
         }
         if (utilizationPercent != null) {
             validateOverloadOptions(utilizationPercent);
+        } else if (spec.commandLine().getParseResult().hasMatchedOption("--triggers")) {
+            throw new ParameterException(spec.commandLine(), "--triggers requires --overload");
         }
         configureLogging();
         PrintWriter output = spec.commandLine().getOut();
@@ -80,7 +91,7 @@ final class SoakCommand implements Callable<Integer> {
                 seedCount,
                 seed -> utilizationPercent == null
                         ? new RandomSimulation(seed, faultKinds, !usesDefaultCapacities)
-                        : new OverloadSimulation(seed, utilizationPercent, output::println),
+                        : new OverloadSimulation(seed, utilizationPercent, triggers, output::println),
                 threadCount,
                 timeLimit,
                 failure -> {

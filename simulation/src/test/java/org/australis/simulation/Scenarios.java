@@ -3,7 +3,6 @@ package org.australis.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -28,7 +27,7 @@ final class Scenarios {
     private Scenarios() {}
 
     static List<QuerySpec> listAllQueries(String... options) {
-        return Arrays.stream(QueryTemplate.values())
+        return QueryTemplate.STANDARD.stream()
                 .map(template -> QuerySpec.of(template, options))
                 .toList();
     }

@@ -5,22 +5,24 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop whose tasks take virtual time, with the phases and limits of {@code NettyEventLoop} and {@code
- * BackgroundPacer}. A task runs in one instant, and the loop then waits until its host has supplied the task's CPU time.
- * Each method for a phase takes the continuation that follows it. At most one continuation is pending, and none while
- * the loop is idle.
+ * An event loop whose tasks take virtual time, with the phases and limits of {@code NettyEventLoop}. Tasks run in one
+ * instant, while the process's clock advances by their cost, and the loop then waits until its host has supplied that CPU
+ * time. Each method for a phase takes the continuation that follows it. At most one continuation is pending, and none
+ * while the loop is idle.
  */
 final class MeteredLoop {
     private static final long SLICE_NANOS = Timestamps.MILLISECOND;
     private static final long PHASE_NANOS = 10 * SLICE_NANOS;
     private static final long BACKGROUND_PERIOD_NANOS = 20 * SLICE_NANOS;
-    private static final long MAX_STALL_TOLERANCE_NANOS = 30 * SLICE_NANOS;
-    private static final long MAX_BACKGROUND_PAUSE_NANOS = 250 * SLICE_NANOS;
+    private static final long MIN_WAKE_UP_INTERVAL_NANOS = 6 * SLICE_NANOS;
+    private static final int WAKE_UP_BURST_COUNT = 3;
+    private static final long TIMER_GRID_NANOS = 50 * SLICE_NANOS;
+    /** Short tasks share one job of the host up to this CPU time, which saves most of the simulation's events. */
+    private static final long MAX_UNSUPPLIED_NANOS = SLICE_NANOS / 2;
 
     private record OrderedTask(long order, long sequence, Runnable action) implements Runnable {
         static final Comparator<OrderedTask> ORDER =
@@ -34,7 +36,9 @@ final class MeteredLoop {
 
     private final EventQueue events;
     private final SimulatedHost host;
-    private final Supplier<StepCounts> stepCounter;
+    private final WorkAccount account;
+    private final PacedWorkerPool backgroundPool;
+    private final SimulatedPacer pacer = new SimulatedPacer();
     private final Queue<Runnable> unpolledEvents = new ArrayDeque<>();
     private final Queue<Runnable> networkEvents = new ArrayDeque<>();
     private final Queue<Runnable> dueTimers = new ArrayDeque<>();
@@ -45,25 +49,42 @@ final class MeteredLoop {
     /** The CPU time of each step that has been refused by {@link #canRunStep} and has no worker yet. */
     private final ArrayDeque<Long> waitingStepNanos = new ArrayDeque<>();
 
-    private StepCounts chargedSteps;
     private long nextSequence;
+    /** The CPU time of the steps that have been prepared, and not yet assigned to a thread. */
+    private long preparedStepNanos;
+    /** The CPU time that the loop has used and not yet requested from its host. */
+    private long unsuppliedNanos;
+
+    /** The length of the running task, as {@link WorkAccount.Task} defines it. */
     private long taskNanos;
-    private long totalCpuNanos;
     /** The arrival times of the network events that have not run, in order. */
     private final Queue<Long> arrivalTimes = new ArrayDeque<>();
 
     private long lastBackgroundTime;
     private long backgroundResumeTime;
-    private long stallToleranceNanos = MAX_STALL_TOLERANCE_NANOS;
+    private long nextWakeUpTime = Timestamps.BEGINNING;
+    private int offloadedCount;
     private boolean isIdle = true;
     private boolean isPaused;
     private @Nullable Runnable pausedContinuation;
 
-    MeteredLoop(EventQueue events, SimulatedHost host, Supplier<StepCounts> stepCounter) {
+    MeteredLoop(EventQueue events, SimulatedHost host, WorkAccount account) {
         this.events = events;
         this.host = host;
-        this.stepCounter = stepCounter;
-        chargedSteps = stepCounter.get();
+        this.account = account;
+        backgroundPool = new PacedWorkerPool(events, host);
+    }
+
+    /** Returns by how much the process's clocks are ahead of the world's. */
+    long getUnsuppliedNanos() {
+        return unsuppliedNanos;
+    }
+
+    /** Returns the delay of a repeating timer's next run. Most share their wake-ups. */
+    long alignPeriod(long periodNanos) {
+        return periodNanos % TIMER_GRID_NANOS != 0
+                ? periodNanos
+                : periodNanos + TIMER_GRID_NANOS / 2 - (getTime() + TIMER_GRID_NANOS / 2) % TIMER_GRID_NANOS;
     }
 
     void addEvent(EventQueue.Event event) {
@@ -79,7 +100,7 @@ final class MeteredLoop {
     }
 
     long getNetworkLagNanos() {
-        return arrivalTimes.isEmpty() ? 0 : events.getTime() - arrivalTimes.element();
+        return arrivalTimes.isEmpty() ? 0 : getTime() - arrivalTimes.element();
     }
 
     void addTask(Runnable task) {
@@ -91,7 +112,7 @@ final class MeteredLoop {
     }
 
     void addComputation(long timeoutNanos, Runnable task) {
-        addTo(computations, new OrderedTask(Timestamps.add(events.getTime(), timeoutNanos), nextSequence++, task));
+        addTo(computations, new OrderedTask(Timestamps.add(getTime(), timeoutNanos), nextSequence++, task));
     }
 
     void addBackgroundTask(long order, Runnable task) {
@@ -100,16 +121,25 @@ final class MeteredLoop {
 
     /** Adds work to the running task. */
     void chargeWork(WorkKind kind, long unitCount) {
-        taskNanos += host.chargeWork(kind, unitCount);
+        addLoopTime(recordWork(kind, unitCount));
+        taskNanos += kind.getUnitNanos() * unitCount;
+    }
+
+    /** Returns the CPU time of a step. The running task bears it, unless it passes the step to a worker. */
+    long chargeStep(int rowCount) {
+        long nanos = recordWork(WorkKind.STEP, 1) + recordWork(WorkKind.ROW, rowCount);
+        preparedStepNanos += nanos;
+        return nanos;
     }
 
     /** Decides on the step that has just been prepared, by its exact cost. */
     boolean canRunStep() {
-        long nanos = chargeNewSteps();
+        long nanos = takePreparedStepNanos();
         if (nanos > PHASE_NANOS / 2) {
             waitingStepNanos.add(nanos);
             return false;
         }
+        addLoopTime(nanos);
         taskNanos += nanos;
         return true;
     }
@@ -117,12 +147,13 @@ final class MeteredLoop {
     /** Runs a refused step on a worker. A background step has its worker at once, and a live step may have waited. */
     void runWaitingStep(boolean isBackground, Runnable completion) {
         Long nanos = isBackground ? waitingStepNanos.pollLast() : waitingStepNanos.pollFirst();
-        runWorker(nanos == null ? 0 : nanos, isBackground, completion);
+        host.runJob(
+                (nanos == null ? 0 : nanos) + recordWork(WorkKind.WAKE_UP, 1), isBackground, beginOffload(completion));
     }
 
-    /** Runs the steps that have just been prepared, if any, on a background worker. */
-    void runNewSteps(Runnable completion) {
-        runWorker(chargeNewSteps(), true, completion);
+    /** Runs the steps that have just been prepared, if any, on the paced background threads. */
+    void runPreparedSteps(Runnable completion) {
+        backgroundPool.submitJob(takePreparedStepNanos() + recordWork(WorkKind.WAKE_UP, 1), beginOffload(completion));
     }
 
     /** Starts no further task. The CPU time of running work is still supplied. */
@@ -142,19 +173,44 @@ final class MeteredLoop {
     /** Ends the loop, which must not be resumed. As without a cost model, all that it has sent is in flight. */
     void stop() {
         pause();
+        backgroundPool.cancelWaitingJobs();
         runFlushes();
     }
 
-    private void runWorker(long cpuNanos, boolean isBackground, Runnable completion) {
-        host.runJob(cpuNanos + host.chargeWork(WorkKind.WAKE_UP, 1), isBackground, () -> addTask(completion));
+    private long getTime() {
+        return events.getTime() + unsuppliedNanos;
     }
 
-    private long chargeNewSteps() {
-        StepCounts previous = chargedSteps;
-        chargedSteps = stepCounter.get();
-        // The counts return to zero when the process restarts.
-        return host.chargeWork(WorkKind.STEP, Math.max(0, chargedSteps.stepCount() - previous.stepCount()))
-                + host.chargeWork(WorkKind.ROW, Math.max(0, chargedSteps.rowCount() - previous.rowCount()));
+    private long recordWork(WorkKind kind, long unitCount) {
+        long nanos = host.getScales().computeNanos(kind, unitCount);
+        account.recordWork(kind, unitCount, nanos);
+        return nanos;
+    }
+
+    private void addLoopTime(long nanos) {
+        unsuppliedNanos += nanos;
+        account.recordLoopTime(nanos);
+    }
+
+    private long takePreparedStepNanos() {
+        long nanos = preparedStepNanos;
+        preparedStepNanos = 0;
+        return nanos;
+    }
+
+    /** Returns the callback of the worker. */
+    private Runnable beginOffload(Runnable completion) {
+        offloadedCount++;
+        return () -> {
+            addTask(completion);
+            offloadedCount--;
+        };
+    }
+
+    private void awaitCpuTime(Runnable continuation) {
+        long nanos = unsuppliedNanos;
+        unsuppliedNanos = 0;
+        host.runJob(nanos, false, continuation);
     }
 
     private <T extends Runnable> void addTo(Queue<T> queue, T task) {
@@ -165,7 +221,11 @@ final class MeteredLoop {
     private void wakeUp() {
         if (isIdle) {
             isIdle = false;
-            host.runJob(host.chargeWork(WorkKind.WAKE_UP, 1), false, this::runTurn);
+            long time = offloadedCount > 0 ? events.getTime() : Math.max(events.getTime(), nextWakeUpTime);
+            nextWakeUpTime = Math.clamp(nextWakeUpTime, time - WAKE_UP_BURST_COUNT * MIN_WAKE_UP_INTERVAL_NANOS, time)
+                    + MIN_WAKE_UP_INTERVAL_NANOS;
+            chargeWork(WorkKind.WAKE_UP, 1);
+            events.add(time - events.getTime(), this::runTurn);
         }
     }
 
@@ -175,10 +235,11 @@ final class MeteredLoop {
             return;
         }
         if (networkEvents.isEmpty()) {
-            networkEvents.addAll(unpolledEvents);
-            unpolledEvents.clear();
+            while (!unpolledEvents.isEmpty()) {
+                networkEvents.add(unpolledEvents.remove());
+            }
         }
-        long pollTime = events.getTime();
+        long pollTime = getTime();
         boolean hasForegroundWork = !(networkEvents.isEmpty()
                 && dueTimers.isEmpty()
                 && tasks.isEmpty()
@@ -196,7 +257,7 @@ final class MeteredLoop {
     }
 
     private boolean hasBackgroundWork() {
-        return !backgroundTasks.isEmpty() && events.getTime() >= backgroundResumeTime;
+        return !backgroundTasks.isEmpty() && getTime() >= backgroundResumeTime;
     }
 
     private void runComputationPhase(Runnable continuation) {
@@ -214,37 +275,35 @@ final class MeteredLoop {
         } else if (hasForegroundWork && pollTime - lastBackgroundTime < BACKGROUND_PERIOD_NANOS) {
             runTurn();
         } else {
-            long startTime = events.getTime();
-            long startCpuNanos = totalCpuNanos;
+            long startTime = getTime();
+            long startCpuNanos = account.getLoopNanos();
             runBackgroundSlice(startTime + (hasForegroundWork ? BACKGROUND_PERIOD_NANOS / 5 : SLICE_NANOS), () -> {
-                runFlushes();
-                lastBackgroundTime = events.getTime();
-                paceBackground(lastBackgroundTime - startTime, totalCpuNanos - startCpuNanos);
+                lastBackgroundTime = getTime();
+                long pauseNanos =
+                        pacer.recordWork(lastBackgroundTime - startTime, account.getLoopNanos() - startCpuNanos);
+                if (pauseNanos > 0) {
+                    backgroundResumeTime = getTime() + pauseNanos;
+                    events.add(pauseNanos, this::wakeUp);
+                }
                 runTurn();
             });
         }
     }
 
     private void runBackgroundSlice(long endTime, Runnable continuation) {
-        if (backgroundTasks.isEmpty() || events.getTime() >= endTime) {
-            continuation.run();
+        if (backgroundTasks.isEmpty() || getTime() >= endTime) {
+            flushAfterCpuTime(continuation);
         } else {
             runCount(backgroundTasks, 1, () -> runTasks(() -> runBackgroundSlice(endTime, continuation)));
         }
     }
 
-    private void paceBackground(long elapsedNanos, long cpuNanos) {
-        long balanceNanos = stallToleranceNanos + cpuNanos / 2 - (elapsedNanos - cpuNanos);
-        stallToleranceNanos = Math.clamp(balanceNanos, 0, MAX_STALL_TOLERANCE_NANOS);
-        if (balanceNanos < 0) {
-            long pauseNanos = Math.min(-2 * balanceNanos, MAX_BACKGROUND_PAUSE_NANOS);
-            backgroundResumeTime = events.getTime() + pauseNanos;
-            events.add(pauseNanos, this::wakeUp);
-        }
+    private void runTasksAndFlush(Runnable continuation) {
+        runTasks(() -> flushAfterCpuTime(continuation));
     }
 
-    private void runTasksAndFlush(Runnable continuation) {
-        runTasks(() -> {
+    private void flushAfterCpuTime(Runnable continuation) {
+        awaitCpuTime(() -> {
             runFlushes();
             continuation.run();
         });
@@ -266,21 +325,31 @@ final class MeteredLoop {
     }
 
     private void runSlice(Queue<? extends Runnable> queue, long durationNanos, Runnable continuation) {
-        long endTime = events.getTime() + durationNanos;
-        runWhile(queue, () -> events.getTime() < endTime, continuation);
+        long endTime = getTime() + durationNanos;
+        runWhile(queue, () -> getTime() < endTime, continuation);
     }
 
     private void runWhile(Queue<? extends Runnable> queue, BooleanSupplier condition, Runnable continuation) {
+        while (!isPaused && unsuppliedNanos < MAX_UNSUPPLIED_NANOS) {
+            if (queue.isEmpty() || !condition.getAsBoolean()) {
+                continuation.run();
+                return;
+            }
+            runTask(queue.remove());
+        }
         if (isPaused) {
             pausedContinuation = () -> runWhile(queue, condition, continuation);
-        } else if (queue.isEmpty() || !condition.getAsBoolean()) {
-            continuation.run();
         } else {
-            queue.remove().run();
-            long cpuNanos = taskNanos + host.chargeWork(WorkKind.TASK, 1) + chargeNewSteps();
-            taskNanos = 0;
-            totalCpuNanos += cpuNanos;
-            host.runJob(cpuNanos, false, () -> runWhile(queue, condition, continuation));
+            awaitCpuTime(() -> runWhile(queue, condition, continuation));
         }
+    }
+
+    private void runTask(Runnable task) {
+        taskNanos = 0;
+        account.beginTask();
+        task.run();
+        long stepNanos = takePreparedStepNanos();
+        addLoopTime(recordWork(WorkKind.TASK, 1) + stepNanos);
+        account.endTask(taskNanos + stepNanos);
     }
 }

@@ -26,32 +26,39 @@ public final class SimulatedHost {
     }
 
     private final EventQueue events;
-    private final int coreCount;
+    private int coreCount;
     private final List<Job> jobs = new ArrayList<>();
-    private final long[] unitCounts = new long[WorkKind.values().length];
-    private final long[] chargedNanos = new long[WorkKind.values().length];
     private EventQueue.@Nullable Event completionEvent;
     private long updateTime;
-    private double fixedScale = 1;
-    private double rowScale = 1;
+    private CostScales scales = CostScales.UNSCALED;
     private double slowdown = 1;
 
     SimulatedHost(EventQueue events, int coreCount) {
-        if (coreCount < 1) {
-            throw new IllegalArgumentException("coreCount must be at least 1, but is " + coreCount);
-        }
         this.events = events;
-        this.coreCount = coreCount;
+        setCoreCount(coreCount);
     }
 
     public int getCoreCount() {
         return coreCount;
     }
 
-    /** Multiplies the cost of future work: {@link WorkKind#ROW} by {@code rowScale}, other kinds by {@code fixedScale}. */
-    public void setScales(double fixedScale, double rowScale) {
-        this.fixedScale = fixedScale;
-        this.rowScale = rowScale;
+    /** Also affects running work. */
+    public void setCoreCount(int newCoreCount) {
+        if (newCoreCount < 1) {
+            throw new IllegalArgumentException("coreCount must be at least 1, but is " + newCoreCount);
+        }
+        advanceJobs();
+        coreCount = newCoreCount;
+        scheduleCompletion();
+    }
+
+    public CostScales getScales() {
+        return scales;
+    }
+
+    /** Affects future work. */
+    public void setScales(CostScales scales) {
+        this.scales = scales;
     }
 
     /** Divides the speed of every core by {@code factor}, also for running work. The charged time is unaffected. */
@@ -59,23 +66,6 @@ public final class SimulatedHost {
         advanceJobs();
         slowdown = factor;
         scheduleCompletion();
-    }
-
-    public long getUnitCount(WorkKind kind) {
-        return unitCounts[kind.ordinal()];
-    }
-
-    /** Returns the CPU time at full speed that has been charged for {@code kind}. */
-    public long getChargedNanos(WorkKind kind) {
-        return chargedNanos[kind.ordinal()];
-    }
-
-    /** Counts work and returns its CPU time, which the caller must pass to {@link #runJob}. */
-    long chargeWork(WorkKind kind, long unitCount) {
-        long nanos = Math.round((kind == WorkKind.ROW ? rowScale : fixedScale) * kind.getUnitNanos() * unitCount);
-        unitCounts[kind.ordinal()] += unitCount;
-        chargedNanos[kind.ordinal()] += nanos;
-        return nanos;
     }
 
     /** Runs {@code callback} in a later event, once a thread has received {@code cpuNanos}. */

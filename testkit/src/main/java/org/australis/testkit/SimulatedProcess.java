@@ -20,6 +20,7 @@ public final class SimulatedProcess {
     private final SimulatedNetwork network;
     private final SplittableRandom random;
     private final Timeouts timeouts;
+    private final WorkAccount workAccount = new WorkAccount();
     private Capacities capacities;
     private SimulatedDisk disk;
     private Consumer<Environment> main = environment -> {};
@@ -63,19 +64,24 @@ public final class SimulatedProcess {
         this.capacities = capacities;
     }
 
-    /**
-     * Makes the work of this process take virtual time on the cores of {@code host}, from now on and after each restart.
-     *
-     * @param stepCounter is read after every task, and must count a step before the scheduler is asked where to run it
-     */
-    public void assignHost(SimulatedHost host, Supplier<StepCounts> stepCounter) {
+    /** Makes the work of this process take virtual time on the cores of {@code host}, from now on and after each restart. */
+    public void assignHost(SimulatedHost host) {
         if (loopFactory != null) {
             throw new IllegalStateException("process '" + name + "' already has a host");
         }
-        loopFactory = () -> new MeteredLoop(events, host, stepCounter);
+        loopFactory = () -> new MeteredLoop(events, host, workAccount);
         if (run != null) {
             run.scheduler().setMeteredLoop(loopFactory.get());
         }
+    }
+
+    /** Charges a step that the running task has prepared, and returns its CPU time. Call it before the step is given a thread. */
+    public long chargeStep(int rowCount) {
+        return requireRun().scheduler().chargeStep(rowCount);
+    }
+
+    public WorkAccount getWorkAccount() {
+        return workAccount;
     }
 
     public SimulatedDisk getDisk() {
@@ -117,7 +123,7 @@ public final class SimulatedProcess {
             scheduler.setMeteredLoop(loopFactory.get());
         }
         SimulatedTransport transport = new SimulatedTransport(this, scheduler, network, events);
-        Clock clock = new ProcessClock(random.nextLong(1_000_000 * Timestamps.SECOND));
+        Clock clock = new ProcessClock(scheduler, random.nextLong(1_000_000 * Timestamps.SECOND));
         Environment environment = new Environment(
                 clock,
                 scheduler,
@@ -222,20 +228,25 @@ public final class SimulatedProcess {
     }
 
     private final class ProcessClock implements Clock {
+        private final SimulatedScheduler scheduler;
         private final long monotonicOrigin;
 
-        ProcessClock(long monotonicOrigin) {
+        ProcessClock(SimulatedScheduler scheduler, long monotonicOrigin) {
+            this.scheduler = scheduler;
             this.monotonicOrigin = monotonicOrigin;
         }
 
         @Override
         public long monotonicNanos() {
-            return monotonicOrigin + events.getTime();
+            return monotonicOrigin + events.getTime() + scheduler.getClockLeadNanos();
         }
 
         @Override
         public long wallNanos() {
-            return SimulatedWorld.WALL_CLOCK_ORIGIN + events.getTime() + wallClockOffset;
+            return SimulatedWorld.WALL_CLOCK_ORIGIN
+                    + events.getTime()
+                    + scheduler.getClockLeadNanos()
+                    + wallClockOffset;
         }
     }
 }

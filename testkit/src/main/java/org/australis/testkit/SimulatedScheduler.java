@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.australis.core.io.RepeatingTimer;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,13 @@ final class SimulatedScheduler implements Scheduler {
 
     @Override
     public Timer schedule(long delayNanos, Runnable task) {
-        return events.add(delayNanos, this, false, task);
+        return events.add(Timestamps.add(Math.max(0, delayNanos), getClockLeadNanos()), this, false, task);
+    }
+
+    @Override
+    public Timer scheduleRepeatedly(long periodNanos, Runnable task) {
+        return new RepeatingTimer(
+                this, () -> meteredLoop == null ? periodNanos : meteredLoop.alignPeriod(periodNanos), task);
     }
 
     @Override
@@ -90,7 +97,7 @@ final class SimulatedScheduler implements Scheduler {
     @Override
     public <T> CompletableFuture<T> offloadInBackground(Supplier<T> work) {
         return meteredLoop != null
-                ? offload(work, meteredLoop::runNewSteps)
+                ? offload(work, meteredLoop::runPreparedSteps)
                 : offload(work, MAX_OFFLOAD_NANOS * workerSlowdown);
     }
 
@@ -143,6 +150,15 @@ final class SimulatedScheduler implements Scheduler {
         if (meteredLoop != null) {
             meteredLoop.chargeWork(kind, unitCount);
         }
+    }
+
+    long chargeStep(int rowCount) {
+        return meteredLoop == null ? 0 : meteredLoop.chargeStep(rowCount);
+    }
+
+    /** Returns the time that has passed for the process, and not yet for the world, because tasks run in one instant. */
+    long getClockLeadNanos() {
+        return meteredLoop == null ? 0 : meteredLoop.getUnsuppliedNanos();
     }
 
     /** Runs {@code transmission} when the loop next writes to its sockets, which is at once if tasks take no time. */

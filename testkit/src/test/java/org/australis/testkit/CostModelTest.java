@@ -8,6 +8,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.core.io.Transport;
@@ -27,19 +28,24 @@ class CostModelTest {
 
         Node(String name, SimulatedHost host) {
             process = world.addProcess(name, "region");
-            process.assignHost(host, () -> new StepCounts(0, rowCount));
+            process.assignHost(host);
             scheduler = process.start().scheduler();
         }
 
         Runnable createTask(String name, int taskRowCount) {
             return () -> {
                 log.add(name + " at " + Math.round((double) world.getTime() / MILLISECOND));
-                rowCount += taskRowCount;
+                chargeRows(taskRowCount);
             };
         }
 
+        void chargeRows(int count) {
+            rowCount += count;
+            process.chargeStep(count);
+        }
+
         void saturateLoop() {
-            rowCount++;
+            chargeRows(1);
             scheduler.execute(this::saturateLoop);
         }
     }
@@ -110,9 +116,9 @@ class CostModelTest {
         Node node = new Node("a", createHost(2));
         CompletableFuture<Long> endTime = new CompletableFuture<>();
         node.scheduler.execute(() -> {
-            node.rowCount += 5;
+            node.chargeRows(5);
             assertThat(node.scheduler.canRunOnLoop(0)).isTrue();
-            node.rowCount += 100;
+            node.chargeRows(100);
             assertThat(node.scheduler.canRunOnLoop(0)).isFalse();
             CompletableFuture<Boolean> _ = node.scheduler.runOnWorker(false, () -> endTime.complete(world.getTime()));
         });
@@ -135,7 +141,7 @@ class CostModelTest {
     @Test
     void fileCallsAreChargedAfterARestart() {
         SimulatedHost host = createHost(1);
-        host.setScales(1000, 0);
+        host.setScales(new CostScales(0, 0, 1000));
         Node node = new Node("a", host);
         node.process.restart();
         Scheduler scheduler = node.process.getEnvironment().scheduler();
@@ -145,7 +151,8 @@ class CostModelTest {
         world.runFor(SECOND);
         // One wake-up, one task, two calls and the bytes.
         assertThat(log).containsExactly("next at " + (100 + 2 + 20 + 2));
-        assertThat(host.getUnitCount(WorkKind.FILE_BYTE)).isEqualTo(1000);
+        assertThat(node.process.getWorkAccount().getUnitCount(WorkKind.FILE_BYTE))
+                .isEqualTo(1000);
     }
 
     @Test
@@ -161,17 +168,64 @@ class CostModelTest {
         sender.scheduler.execute(() -> {
             connection.send(new byte[100]);
             connection.close();
-            sender.rowCount += 40;
+            sender.chargeRows(40);
         });
         world.runFor(SECOND);
         assertThat(log).containsExactly("frame at 1040");
-        assertThat(host.getUnitCount(WorkKind.FRAME)).isEqualTo(2);
-        assertThat(host.getUnitCount(WorkKind.FRAME_BYTE)).isEqualTo(200);
+        for (Node node : List.of(sender, receiver)) {
+            assertThat(node.process.getWorkAccount().getUnitCount(WorkKind.FRAME))
+                    .isEqualTo(1);
+            assertThat(node.process.getWorkAccount().getUnitCount(WorkKind.FRAME_BYTE))
+                    .isEqualTo(100);
+        }
+    }
+
+    @Test
+    void clockAdvancesWithinATaskAndTheLongestTaskIsRecorded() {
+        Node node = new Node("a", createHost(1));
+        Clock clock = node.process.getEnvironment().clock();
+        node.scheduler.execute(() -> {
+            long endNanos = clock.monotonicNanos() + 12 * MILLISECOND;
+            while (clock.monotonicNanos() < endNanos) {
+                node.chargeRows(4);
+                assertThat(node.scheduler.canRunOnLoop(0)).isTrue();
+            }
+            node.scheduler.schedule(MILLISECOND, node.createTask("timer", 1));
+        });
+        world.runFor(SECOND);
+        assertThat(log).containsExactly("timer at 13");
+        assertThat(node.process.getWorkAccount().takeLongestTask())
+                .isEqualTo(new WorkAccount.Task(12 * MILLISECOND, "step x3, row x12"));
+    }
+
+    @Test
+    void idleLoopCoalescesItsWakeUps() {
+        Node node = new Node("a", createHost(1));
+        node.scheduler.scheduleRepeatedly(MILLISECOND, node.createTask("timer", 0));
+        world.runFor(600 * MILLISECOND);
+        assertThat(log.size()).isCloseTo(100, within(5));
+    }
+
+    @Test
+    void backgroundPoolPausesAfterItHasWaitedForACore() {
+        SimulatedHost host = createHost(1);
+        Node busyNode = new Node("a", host);
+        Node node = new Node("b", host);
+        busyNode.scheduler.execute(busyNode::saturateLoop);
+        node.scheduler.execute(() -> {
+            for (int index = 0; index < 1000; index++) {
+                node.chargeRows(10);
+                CompletableFuture<Boolean> _ = node.scheduler.offloadInBackground(() -> log.add("step"));
+            }
+        });
+        world.runFor(10 * SECOND);
+        // A step takes 48 ms at the weight of nice 6, and the pause after it 65 ms.
+        assertThat(log.size()).isCloseTo(89, within(2));
     }
 
     private SimulatedHost createHost(int coreCount) {
         SimulatedHost host = world.createHost(coreCount);
-        host.setScales(0, ROW_SCALE);
+        host.setScales(new CostScales(ROW_SCALE, 0, 0));
         return host;
     }
 }

@@ -41,6 +41,8 @@ public final class SourceHistory {
     private int currentTick;
     private int nextTick;
     private int clockOffsetTicks;
+    private long rowCount;
+
     private boolean silent;
     private boolean futureSegmentAcknowledged;
     private boolean suspended;
@@ -73,6 +75,11 @@ public final class SourceHistory {
     /** A silent source stays connected and holds its input back. It sends all of that when the silence ends. */
     public void setSilent(boolean isSilent) {
         silent = isSilent;
+    }
+
+    /** Returns the number of rows that the source has created, whether or not it has sent them. */
+    public long getRowCount() {
+        return rowCount;
     }
 
     public boolean isSilent() {
@@ -237,6 +244,7 @@ public final class SourceHistory {
         boundary = to;
         for (String table : InputData.listTables(site)) {
             Batch rows = draining ? Batch.EMPTY : input.generateRows(table, site, tick);
+            rowCount += rows.rowCount();
             reference.addInput(table, site, tick, rows);
             segments.add(new Segment(table, tick, from, to, rows));
         }

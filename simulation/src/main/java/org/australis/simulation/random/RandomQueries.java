@@ -46,7 +46,7 @@ final class RandomQueries {
     }
 
     private QuerySpec drawQuery(boolean allowsTightBound, String explicitStart) {
-        QueryTemplate template = pickElement(random, List.of(QueryTemplate.values()));
+        QueryTemplate template = pickElement(random, QueryTemplate.STANDARD);
         String placement = pickElement(random, List.of("fused", "fused", "staged", "scattered"));
 
         boolean tightBound = allowsTightBound && placement.equals("fused") && random.nextInt(3) == 0;

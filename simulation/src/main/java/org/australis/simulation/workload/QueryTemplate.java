@@ -1,6 +1,8 @@
 package org.australis.simulation.workload;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Queries over {@link InputData} that together use every kind of operator. */
 public enum QueryTemplate {
@@ -141,7 +143,45 @@ public enum QueryTemplate {
             SELECT cell, peak_count, row_rank
             FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end
                                                ORDER BY peak_count DESC, cell) AS row_rank FROM summary)
-            WHERE row_rank <= 2""");
+            WHERE row_rank <= 2"""),
+    /** Eight stateful operators in a chain. */
+    DEEP_PIPELINE(Shape.GENERAL, 3000, """
+        WITH counts AS (
+          SELECT window_time AS ts, cell, COUNT(*) AS row_count
+          FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+          GROUP BY window_start, window_time, cell),
+        history AS (
+          SELECT ts, cell, SUM(row_count) OVER (PARTITION BY cell ORDER BY ts
+            RANGE BETWEEN INTERVAL '1' SECOND PRECEDING AND CURRENT ROW) AS recent_count
+          FROM counts),
+        pairs AS (
+          SELECT a.ts, a.cell, a.recent_count + b.recent_count AS pair_count FROM history a JOIN history b
+          ON a.cell = b.cell AND b.ts BETWEEN a.ts - INTERVAL '0.1' SECOND AND a.ts),
+        sums AS (
+          SELECT window_time AS ts, cell, SUM(pair_count) AS total
+          FROM TABLE(TUMBLE(TABLE pairs, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+          GROUP BY window_start, window_time, cell),
+        trends AS (
+          SELECT ts, cell, MAX(total) OVER (PARTITION BY cell ORDER BY ts
+            RANGE BETWEEN INTERVAL '0.5' SECOND PRECEDING AND CURRENT ROW) AS peak
+          FROM sums),
+        peaks AS (
+          SELECT window_time AS ts, cell, MIN(peak) AS low_peak
+          FROM TABLE(TUMBLE(TABLE trends, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+          GROUP BY window_start, window_time, cell),
+        levels AS (
+          SELECT ts, cell, SUM(low_peak) OVER (PARTITION BY cell ORDER BY ts
+            RANGE BETWEEN INTERVAL '0.5' SECOND PRECEDING AND CURRENT ROW) AS peak_sum
+          FROM peaks)
+        SELECT cell, peak_sum, row_rank
+        FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end
+                                           ORDER BY peak_sum DESC, cell, ts) AS row_rank
+              FROM TABLE(TUMBLE(TABLE levels, DESCRIPTOR(ts), INTERVAL '0.5' SECOND)))
+        WHERE row_rank <= 2""");
+
+    /** All but {@link #DEEP_PIPELINE}, which adds no kind of operator. */
+    public static final List<QueryTemplate> STANDARD =
+            Stream.of(values()).filter(template -> template != DEEP_PIPELINE).toList();
 
     /** How the result depends on the set of input rows. Each shape also has the properties of the later ones. */
     public enum Shape {

@@ -56,7 +56,7 @@ final class RecordedBytes {
         Simulation simulation = new Simulation(
                 world,
                 new Topology(3, 1, 1),
-                Arrays.stream(QueryTemplate.values()).map(QuerySpec::of).toList());
+                QueryTemplate.STANDARD.stream().map(QuerySpec::of).toList());
         simulation.getNetwork().isolate("r2");
         simulation.runFor(5 * SECOND);
         simulation.healAll();

@@ -55,7 +55,7 @@ class RandomReplacementTest {
         Topology topology = new Topology(random.nextInt(3, 5), 2, random.nextInt(1, 3));
         boolean trimsInput = seed % 3 == 0;
         QueryTemplate template =
-                RandomQueries.pickElement(random, trimsInput ? BOUNDED_TEMPLATES : List.of(QueryTemplate.values()));
+                RandomQueries.pickElement(random, trimsInput ? BOUNDED_TEMPLATES : QueryTemplate.STANDARD);
         Simulation simulation = new Simulation(
                 world,
                 topology,
