@@ -27,6 +27,7 @@ public final class Lane {
     private @Nullable Pipeline pipeline;
 
     private AbsenceTracker absences;
+    private List<MissingInput> outputMissing = List.of();
     private long outputFrom;
     private long cursor;
     private long stepEnd = Timestamps.BEGINNING;
@@ -241,7 +242,9 @@ public final class Lane {
                 return null;
             }
             boundary = chunk.boundary();
-            List<MissingInput> outputMissing = trackMissing(missing, from, boundary, isCommitted);
+            List<MissingInput> current = trackMissing(missing, from, boundary, isCommitted);
+            // An unchanged list is sent and stored once.
+            outputMissing = MissingInputs.differOnlyInLaterStart(current, outputMissing) ? outputMissing : current;
             return from < outputFrom
                     ? null
                     : EncodedBucket.encode(new Bucket(from, boundary, chunk.rows(), outputMissing), program);

@@ -42,6 +42,7 @@ public final class LiveBroadcaster {
         long nextSequence;
         boolean skippedSegments = true;
         boolean needsProgress = true;
+        List<MissingInput> lastMissing = List.of();
 
         Subscriber(Session session, long from, long nextSequence) {
             this.session = session;
@@ -208,7 +209,7 @@ public final class LiveBroadcaster {
         while (session.isWritable() && subscriber.nextSequence < firstSequence + history.size()) {
             Entry entry = history.get((int) (subscriber.nextSequence++ - firstSequence));
             if (entry.end() > subscriber.from) {
-                session.send(entry);
+                sendEntry(subscriber, entry);
             }
         }
         if (subscriber.needsProgress && session.isWritable()) {
@@ -228,6 +229,17 @@ public final class LiveBroadcaster {
                 session.send(new FeedMessage.Failed(failure)::write);
             }
         }
+    }
+
+    private static void sendEntry(Subscriber subscriber, Entry entry) {
+        if (entry.message() instanceof FeedMessage.Data data && !data.segment().isStable()) {
+            if (data.segment().missing().equals(subscriber.lastMissing)) {
+                subscriber.session.send(FeedMessage.Continuation.of(data)::write);
+                return;
+            }
+            subscriber.lastMissing = data.segment().missing();
+        }
+        subscriber.session.send(entry);
     }
 
     private void expireHistory() {

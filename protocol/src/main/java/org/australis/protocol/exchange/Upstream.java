@@ -48,6 +48,7 @@ final class Upstream implements SessionHandler {
     private long lastBusyNanos = Long.MIN_VALUE / 2;
     private long lastUnhealthyNanos = Long.MIN_VALUE / 2;
     private List<MissingInput> stalledOn = List.of();
+    private List<MissingInput> lastMissing = List.of();
     private @Nullable String failure;
 
     private Scheduler.@Nullable Timer subscriptionTimer;
@@ -181,6 +182,9 @@ final class Upstream implements SessionHandler {
     @Override
     public void onMessage(Session source, WireReader reader) {
         FeedMessage message = FeedMessage.read(reader);
+        if (message instanceof FeedMessage.Continuation continuation && !lastMissing.isEmpty()) {
+            message = continuation.withMissing(lastMissing);
+        }
         if (LOG.isTraceEnabled()) {
             LOG.trace(
                     "{} from {}{}: {}",
@@ -193,6 +197,7 @@ final class Upstream implements SessionHandler {
             case FeedMessage.Data data -> {
                 Segment segment = data.segment();
                 hasDeliveredSegment = true;
+                lastMissing = segment.isStable() ? lastMissing : segment.missing();
                 if (segment.to() > liveFrontier) {
                     liveFrontier = segment.to();
                     absentWeight = MissingInputs.weighAbsentInput(segment.missing());

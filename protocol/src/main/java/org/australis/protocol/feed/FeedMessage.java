@@ -15,6 +15,17 @@ public sealed interface FeedMessage {
      */
     record Data(Segment segment, long originNanos, boolean isRevision) implements FeedMessage {}
 
+    /** A tentative segment that lacks the same input as the previous tentative one of its session, and is sent without the list. */
+    record Continuation(Data unlabeled) implements FeedMessage {
+        public Data withMissing(List<MissingInput> missing) {
+            return new Data(unlabeled.segment().withMissing(missing), unlabeled.originNanos(), unlabeled.isRevision());
+        }
+
+        public static Continuation of(Data data) {
+            return new Continuation(new Continuation(data).withMissing(List.of()));
+        }
+    }
+
     /**
      * The producer's condition. A live stable segment also announces its end as the stable frontier.
      *
@@ -60,12 +71,8 @@ public sealed interface FeedMessage {
 
     default void write(WireWriter writer) {
         switch (this) {
-            case Data message -> {
-                writer.writeByte(0);
-                message.segment().write(writer);
-                writer.writeLong(message.originNanos());
-                writer.writeBoolean(message.isRevision());
-            }
+            case Data message -> writeData(writer, 0, message);
+            case Continuation message -> writeData(writer, 8, message.unlabeled());
             case Progress message -> {
                 writer.writeByte(1);
                 writer.writeLong(message.stableFrontier());
@@ -105,7 +112,8 @@ public sealed interface FeedMessage {
     static FeedMessage read(WireReader reader) {
         int type = reader.readByte();
         return switch (type) {
-            case 0 -> new Data(Segment.read(reader), reader.readLong(), reader.readBoolean());
+            case 0 -> readData(reader);
+            case 8 -> new Continuation(readData(reader));
             case 1 ->
                 new Progress(
                         reader.readLong(),
@@ -122,6 +130,17 @@ public sealed interface FeedMessage {
             case 7 -> new Confirm(readSpan(reader), reader.readLong());
             default -> throw reader.createError("unknown feed message type " + type);
         };
+    }
+
+    private static void writeData(WireWriter writer, int type, Data message) {
+        writer.writeByte(type);
+        message.segment().write(writer);
+        writer.writeLong(message.originNanos());
+        writer.writeBoolean(message.isRevision());
+    }
+
+    private static Data readData(WireReader reader) {
+        return new Data(Segment.read(reader), reader.readLong(), reader.readBoolean());
     }
 
     private static Span readSpan(WireReader reader) {

@@ -104,6 +104,17 @@ public final class MissingInputs {
         return secondLacksOtherInput ? SetRelation.SUBSET : SetRelation.EQUAL;
     }
 
+    /** Returns whether {@code entries} name the same input as {@code previous}, each with the same or a later {@code since}. */
+    public static boolean differOnlyInLaterStart(List<MissingInput> entries, List<MissingInput> previous) {
+        boolean isSame = entries.size() == previous.size();
+        for (int index = 0; isSame && index < entries.size(); index++) {
+            MissingInput old = previous.get(index);
+            isSame = entries.get(index).since() >= old.since()
+                    && entries.get(index).withSince(old.since()).equals(old);
+        }
+        return isSame;
+    }
+
     public static boolean haveSameAbsentInput(List<MissingInput> first, List<MissingInput> second) {
         return compareAbsentInput(first, second) == SetRelation.EQUAL;
     }
