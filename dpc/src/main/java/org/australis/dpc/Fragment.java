@@ -35,9 +35,6 @@ public final class Fragment {
 
     private static final long BLOCKED_NANOS = Timestamps.SECOND;
 
-    /** If all input is arriving, a stable lane that stands still is usually waiting for a backlog that is about to commit. */
-    private static final long BLOCKED_WITH_ALL_INPUT_NANOS = 8 * Timestamps.SECOND;
-
     /** What the stable lane does with input that is no longer live. */
     public enum Backlog {
         PROCESS,
@@ -90,7 +87,7 @@ public final class Fragment {
         runner = new StepRunner(environment, resources, this::startDueRevision);
         timeline = union.getTimeline();
         lateness = new LatenessDetector(environment.clock(), timeline);
-        reviser = new Reviser(program.lookback(), timeline.getDeadlineNanos());
+        reviser = new Reviser(program.lookback(), timeline);
         revisionTimer = new WakeupTimer(environment, this::startDueRevision);
         unconfirmed = new UnconfirmedOutput(program);
         lastStableAdvanceNanos = environment.clock().monotonicNanos();
@@ -109,7 +106,7 @@ public final class Fragment {
         if (tentativeLane == null) {
             return FeedState.STABLE;
         }
-        return isStableLaneBlocked(BLOCKED_NANOS) ? FeedState.TENTATIVE : FeedState.CORRECTING;
+        return isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING;
     }
 
     public Lane getStableLane() {
@@ -127,10 +124,11 @@ public final class Fragment {
         return !runner.isIdle(stableLane);
     }
 
-    /** Returns whether live input has waited for half of the deadline, and only for processing time. */
+    /** Returns whether live input has waited for half of the deadline, and only for processing time, here or at a producer. */
     public boolean isBusy() {
-        return union.isLagging(getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
-                && (!runner.isIdle(getLiveLane()) || findLiveWork() != null);
+        return union.getInput().hasBusyProducer()
+                || (union.isLagging(getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
+                        && (!runner.isIdle(getLiveLane()) || findLiveWork() != null));
     }
 
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
@@ -181,19 +179,14 @@ public final class Fragment {
         }
 
         @Override
-        public void onInputChange(Span span, boolean isLive) {
+        public void onInputChange(Span span, long originNanos) {
             if (tentativeLane != null && span.from() < tentativeLane.getReadFrontier()) {
                 long to = Math.min(span.to(), tentativeLane.getReadFrontier());
                 unconfirmed.recordChange(span.from(), to);
-                if (isLive) {
-                    long origin = timeline.findOrigin(span.from());
-                    reviser.recordLiveChange(
-                            span.from(),
-                            to,
-                            origin == OriginTimeline.NO_ORIGIN ? origin : origin + timeline.getDeadlineNanos());
-                } else {
-                    reviser.recordBacklogChange(span.from(), to);
-                }
+                reviser.recordChange(
+                        new Span(span.from(), to),
+                        originNanos,
+                        environment.clock().monotonicNanos());
                 scheduleRevisionCheck();
             }
         }
@@ -334,14 +327,13 @@ public final class Fragment {
         private final Work work;
         private final Lane lane;
         private final long originNanos;
-        private final boolean lackedInput;
 
         LaneListener(Work work, Lane lane) {
             this.work = work;
             this.lane = lane;
-            originNanos =
-                    work == Work.REVISION ? OriginTimeline.NO_ORIGIN : timeline.findOrigin(lane.getOutputFrontier());
-            lackedInput = lane.lacksCurrentInput();
+            originNanos = work == Work.REVISION
+                    ? Objects.requireNonNull(reviser.getRevision()).originNanos()
+                    : timeline.findOrigin(lane.getOutputFrontier());
         }
 
         void startStep(WorkerSlots.@Nullable Slot backgroundSlot) {
@@ -376,10 +368,6 @@ public final class Fragment {
                 finishRevision();
             } else if (bucket != null) {
                 unconfirmed.recordOutput(bucket);
-            }
-            if (work == Work.TENTATIVE && lackedInput && !lane.lacksCurrentInput()) {
-                // The stable lane's wait for the backlog begins now.
-                lastStableAdvanceNanos = now;
             }
         }
 
@@ -481,11 +469,11 @@ public final class Fragment {
         reviser.clear();
     }
 
-    private boolean isStableLaneBlocked(long durationNanos) {
+    private boolean isStableLaneBlocked() {
         return !canStepStableLane()
                 && !canConfirm()
                 && !union.isReceivingBacklog()
-                && environment.clock().monotonicNanos() - lastStableAdvanceNanos > durationNanos;
+                && environment.clock().monotonicNanos() - lastStableAdvanceNanos > BLOCKED_NANOS;
     }
 
     private long findTentativeStart() {
@@ -495,8 +483,11 @@ public final class Fragment {
     private void forkTentativeLane() {
         long outputFrom = findTentativeStart();
         tentativeLane = tryBranch(stableLane, outputFrom);
-        if (tentativeLane != null && backlog == Backlog.PROCESS) {
-            reviser.recordBacklogChange(stableLane.getOutputFrontier(), outputFrom);
+        if (tentativeLane != null && backlog == Backlog.PROCESS && stableLane.getOutputFrontier() < outputFrom) {
+            reviser.recordChange(
+                    new Span(stableLane.getOutputFrontier(), outputFrom),
+                    OriginTimeline.NO_ORIGIN,
+                    environment.clock().monotonicNanos());
             scheduleRevisionCheck();
         }
     }
@@ -553,22 +544,23 @@ public final class Fragment {
             return;
         }
         long now = environment.clock().monotonicNanos();
+        boolean isPostponed = reviser.hasPendingChanges() && isBusy();
         if (reviser.hasPendingChanges()) {
+            reviser.expireChanges(now, union.getStableFrontier(), stableLane.getOutputFrontier());
             Reviser.Revision previous = reviser.getRevision();
-            long blockedNanos = getLiveLane().lacksCurrentInput() ? BLOCKED_NANOS : BLOCKED_WITH_ALL_INPUT_NANOS;
-            reviser.startDueRevision(
-                    now,
-                    stableLane,
-                    union.getStableFrontier(),
-                    () -> isStableLaneBlocked(blockedNanos),
-                    this::tryBranch);
+            if (!isPostponed) {
+                reviser.startDueRevision(
+                        now,
+                        stableLane,
+                        () -> getLiveLane().lacksCurrentInput() && isStableLaneBlocked(),
+                        this::tryBranch);
+            }
             if (previous != null && !previous.equals(reviser.getRevision())) {
                 runner.abandonStep(previous.lane());
             }
-        }
-        // A due revision that has not started waits for a step, whose end calls this method.
-        if (reviser.findLiveDueNanos() > now) {
-            scheduleRevisionCheck();
+            // A due revision that has not started is tried again after each step, and at this interval.
+            revisionTimer.requestWakeup(reviser.findLiveDueNanos() > now ? reviser.findLiveDueNanos() : Long.MAX_VALUE);
+            revisionTimer.requestWakeup(now + environment.timeouts().heartbeatIntervalNanos());
         }
         scheduleWork();
     }

@@ -21,6 +21,11 @@ public interface FragmentInput {
         return Timestamps.END;
     }
 
+    /** Returns whether some channel's producer is busy. */
+    default boolean hasBusyProducer() {
+        return false;
+    }
+
     /** Returns whether the stable frontier may stand still until the stable lane has read on, which frees stored input. */
     default boolean isWaitingForReader() {
         return false;

@@ -19,14 +19,11 @@ public final class SUnion {
     /** A frontier that is not on the grid is passed on once it has stood still for this long. */
     private static final long GRID_FLUSH_NANOS = 300 * Timestamps.MILLISECOND;
 
-    /** A deadline is usually more than a third of the bound. */
-    private static final int RECENT_DEADLINE_COUNT = 3;
-
     /** A fragment that reads through this union. */
     interface Listener {
         void onFrontierChange();
 
-        void onInputChange(Span span, boolean isLive);
+        void onInputChange(Span span, long originNanos);
     }
 
     private final Environment environment;
@@ -68,15 +65,9 @@ public final class SUnion {
     }
 
     /** Records that the rows of a span have changed, so that a lane that has read it can be revised. */
-    public void recordChange(Span span, boolean isLive) {
+    public void recordChange(Span span, long originNanos) {
         if (span.from() < tentativeFrontier) {
-            listeners.forEach(listener -> listener.onInputChange(span, isLive));
-            // Input that came as backlog may still be due. It has no origin, so its age is estimated in event time.
-            long recentStart =
-                    Timestamps.subtract(tentativeFrontier, RECENT_DEADLINE_COUNT * timeline.getDeadlineNanos());
-            if (!isLive && span.to() > recentStart) {
-                recordChange(new Span(Math.max(span.from(), recentStart), span.to()), true);
-            }
+            listeners.forEach(listener -> listener.onInputChange(span, originNanos));
         }
     }
 

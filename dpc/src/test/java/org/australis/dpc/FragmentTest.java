@@ -65,8 +65,9 @@ class FragmentTest {
 
         void receive(long from, long to, boolean isLive) {
             received.add(from, to);
-            union.recordChange(new Span(from, to), isLive);
-            union.recordBoundary(from, to, isLive ? environment.clock().monotonicNanos() : OriginTimeline.NO_ORIGIN);
+            long originNanos = isLive ? environment.clock().monotonicNanos() : OriginTimeline.NO_ORIGIN;
+            union.recordChange(new Span(from, to), originNanos);
+            union.recordBoundary(from, to, originNanos);
         }
 
         @Override

@@ -228,8 +228,9 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             if (isLive || !view.getStreams().get(streamIndexes[0]).isPaused()) {
                 lastInputNanos = Math.max(lastInputNanos, isLive ? originNanos : clock.monotonicNanos());
             }
-            union.recordChange(new Span(from, to), isLive);
-            union.recordBoundary(from, to, isLive ? originNanos : OriginTimeline.NO_ORIGIN);
+            long origin = isLive ? originNanos : OriginTimeline.NO_ORIGIN;
+            union.recordChange(new Span(from, to), origin);
+            union.recordBoundary(from, to, origin);
         }
     }
 

@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
-import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
@@ -26,11 +25,10 @@ import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
-import org.australis.protocol.feed.Segment;
 import org.jspecify.annotations.Nullable;
 
 /** The channels of a stage replica for one version of its tables' streams, with their SUnion. */
-final class StageInputs implements FragmentInput, FeedReceiver.Listener {
+final class StageInputs implements FragmentInput {
     /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
     private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
 
@@ -116,8 +114,8 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         }
     }
 
-    /** Returns whether some channel is waited for beyond the deadline, as of the last {@link #poll}. */
-    boolean hasBusyProducer() {
+    @Override
+    public boolean hasBusyProducer() {
         return hasBusyProducer;
     }
 
@@ -286,22 +284,6 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
         return missing;
     }
 
-    @Override
-    public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
-        changedSpans.forEach(span -> union.recordChange(span, isLive));
-        union.recordBoundary(segment.from(), segment.to(), originNanos);
-    }
-
-    @Override
-    public void onConfirmation() {
-        union.scheduleRefresh();
-    }
-
-    @Override
-    public void onStorageFailure(RuntimeException error) {
-        failureListener.accept(error);
-    }
-
     private void addStageChannels(int port, int stage) {
         for (int index = 0; index < query.getStage(stage).partitionCount(); index++) {
             int partition = index;
@@ -386,7 +368,7 @@ final class StageInputs implements FragmentInput, FeedReceiver.Listener {
                 port,
                 producerStart,
                 feed,
-                new FeedReceiver(endpoint, feedId, feed, mode, hasVersions ? new OriginlessListener(this) : this),
+                new FeedReceiver(endpoint, feedId, feed, mode, new UnionUpdater(union, !hasVersions, failureListener)),
                 producerSupplier,
                 replicaSupplier));
         if (hasVersions) {

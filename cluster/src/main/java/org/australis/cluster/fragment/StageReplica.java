@@ -159,7 +159,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                     fragment != null && fragment.isOutputSuspended()
                             ? describeOwnAbsence()
                             : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
-            boolean isBusy = currentInputs.hasBusyProducer() || (fragment != null && fragment.isBusy());
+            boolean isBusy = fragment != null && fragment.isBusy();
             output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(isBusy));
             checkUpstreams(currentInputs);
         }
