@@ -52,7 +52,8 @@ final class SoakCommand implements Callable<Integer> {
             arity = "0..1",
             fallbackValue = "70",
             description = "Instead of random faults, run at this CPU utilization (default: ${FALLBACK-VALUE}) with one"
-                    + " temporary overload, and check the recovery time and the work per input row.")
+                    + " temporary overload, and check the recovery time and the work per input row."
+                    + " Above 100, stay overloaded and check that the cluster slows its sources and stays manageable.")
     @Nullable
     Integer utilizationPercent;
 
@@ -114,12 +115,10 @@ final class SoakCommand implements Callable<Integer> {
     }
 
     private void validateOverloadOptions(int percent) {
-        int minPercent = OverloadSimulation.MIN_UTILIZATION_PERCENT;
-        int maxPercent = OverloadSimulation.MAX_UTILIZATION_PERCENT;
-        if (percent < minPercent || percent > maxPercent) {
+        if (!OverloadSimulation.isValidUtilization(percent)) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--overload must be from " + minPercent + " to " + maxPercent + ", but is " + percent);
+                    "--overload must be " + OverloadSimulation.UTILIZATION_RANGES + ", but is " + percent);
         }
         if (usesDefaultCapacities || spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
             throw new ParameterException(

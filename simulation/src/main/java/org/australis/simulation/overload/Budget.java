@@ -15,13 +15,25 @@ public enum Budget {
     /** The most computations of one span by one replica. */
     SPAN_COMPUTATIONS("%.0f"),
     /** The milliseconds of the longest task on a node's event loop. */
-    LOOP_TASK("%.1f ms");
+    LOOP_TASK("%.1f ms"),
+    /** The KiB by which a node's heap has grown. */
+    HEAP_GROWTH("%.0f KiB"),
+    /** Above 100%, the acknowledged part of the input of the slowest source. */
+    SOURCE_RATE("x%.2f"),
+    /** Above 100%, the seconds until the slowest statement or status request is answered. */
+    ANSWER_TIME("%.1f s"),
+    /** Above 100%, the statuses that do not name the overload, or name a fault. */
+    WRONG_STATUSES("%.0f");
 
     static final double MAX_WORK_RATIO = 1.3;
     /** Early, at the deadline and final. */
     static final int BASE_COMPUTATION_COUNT = 3;
 
     static final double MAX_TASK_MILLIS = 10;
+    /** A quarter of a heap of 2 GiB, divided by 256 as the input is. */
+    static final double MAX_HEAP_GROWTH_KIBIBYTES = 2048;
+
+    static final double MAX_ANSWER_SECONDS = 10;
 
     /**
      * A figure of one run.

@@ -167,6 +167,7 @@ final class LoadedCluster {
         Map<String, Long> byKind = new TreeMap<>();
         Map<String, Long> byHost = new TreeMap<>();
 
+        Map<String, Long> rowsByHost = new TreeMap<>();
         Map<String, Long> byNode = new TreeMap<>();
         Map<String, Long> byLoop = new TreeMap<>();
         for (SimulatedProcess node : nodes) {
@@ -178,6 +179,7 @@ final class LoadedCluster {
             }
             byHost.merge(getHostName(node), nodeNanos, Long::sum);
 
+            rowsByHost.merge(getHostName(node), account.getChargedNanos(WorkKind.ROW), Long::sum);
             byNode.put(node.getName(), nodeNanos);
             byLoop.put(node.getName(), account.getLoopNanos());
         }
@@ -199,21 +201,22 @@ final class LoadedCluster {
                 byKind,
                 byPurpose,
                 byHost,
+                rowsByHost,
                 Map.copyOf(keyRowNanosByHost),
                 byNode,
                 byLoop);
     }
 
     /**
-     * Ends the run and checks every invariant but lateness, whose bounds assume that work takes no time. Without the
+     * Ends the run and checks the invariants, whose bounds for lateness assume that work takes no time. Without the
      * scaling, a cluster that has not recovered can complete its record too.
      */
-    void verifyRecord() {
+    void verifyRecord(Severity worstIgnoredSeverity) {
         setScales(CostScales.UNSCALED);
         try {
             simulation.verify();
         } catch (ViolationError violation) {
-            if (ViolationError.findSeverity(violation) != Severity.LATENESS) {
+            if (ViolationError.findSeverity(violation).compareTo(worstIgnoredSeverity) < 0) {
                 throw violation;
             }
         }

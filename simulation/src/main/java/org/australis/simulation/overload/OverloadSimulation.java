@@ -17,11 +17,10 @@ import org.australis.testkit.WorkAccount;
 
 /**
  * Calibrates a cluster to a utilization, applies one temporary {@link Trigger}, and checks each {@link Budget} and the
- * stable record. See journal/overload-simulation.md.
+ * stable record. Above 100%, a {@link SaturationRun} replaces the trigger. See journal/overload-simulation.md.
  */
 public final class OverloadSimulation implements SeededSimulation {
-    public static final int MIN_UTILIZATION_PERCENT = 20;
-    public static final int MAX_UTILIZATION_PERCENT = 90;
+    public static final String UTILIZATION_RANGES = "from 20 to 90, or from 101 to 200";
 
     /** Above this utilization the cluster must recover, and the other figures are only reported. */
     private static final int MAX_BUDGETED_PERCENT = 70;
@@ -30,11 +29,14 @@ public final class OverloadSimulation implements SeededSimulation {
     /** A recovery is awaited for twice its bound, and for at least this much longer than the bound. */
     private static final long MIN_OVERRUN_NANOS = 30 * SECOND;
 
+    private static final long HEAP_SAMPLE_PERIOD_NANOS = 10 * SECOND;
+
     private final OverloadScenario scenario;
     private final int utilizationPercent;
     private final Consumer<String> reportListener;
     private final List<String> details = new ArrayList<>();
     private SimulatedWorld world;
+    private String summary;
 
     /**
      * Creates a simulation.
@@ -44,13 +46,22 @@ public final class OverloadSimulation implements SeededSimulation {
      */
     public OverloadSimulation(
             long seed, int utilizationPercent, List<Trigger> triggers, Consumer<String> reportListener) {
-        if (utilizationPercent < MIN_UTILIZATION_PERCENT || utilizationPercent > MAX_UTILIZATION_PERCENT) {
-            throw new IllegalArgumentException("utilizationPercent is out of range: " + utilizationPercent);
+        if (!isValidUtilization(utilizationPercent)) {
+            throw new IllegalArgumentException(
+                    "utilizationPercent must be " + UTILIZATION_RANGES + ", but is " + utilizationPercent);
         }
         this.utilizationPercent = utilizationPercent;
         this.reportListener = reportListener;
         scenario = OverloadScenario.drawScenario(seed, triggers.get(Math.floorMod(seed, triggers.size())));
         world = new SimulatedWorld(seed);
+        summary = "seed " + scenario.seed() + ": "
+                + (isSaturated()
+                        ? "demand " + utilizationPercent + "%"
+                        : scenario.trigger() + " for " + scenario.triggerNanos() / SECOND + " s");
+    }
+
+    public static boolean isValidUtilization(int percent) {
+        return (percent >= 20 && percent <= 90) || (percent > 100 && percent <= 200);
     }
 
     @Override
@@ -60,24 +71,21 @@ public final class OverloadSimulation implements SeededSimulation {
 
     @Override
     public OverloadResult run() {
-        String summary = "seed " + scenario.seed() + ": " + scenario.trigger() + " for "
-                + scenario.triggerNanos() / SECOND + " s";
         try {
             OverloadResult result = measureOverload();
-            summary += ", " + result;
             if (!result.listViolations().isEmpty()) {
                 throw new ViolationError(
                         Severity.LATENESS,
                         result.listViolations().stream()
                                 .map(violation -> violation.budget()
                                         + (violation.evidence().isEmpty() ? "" : " (" + violation.evidence() + ")"))
-                                .collect(Collectors.joining(", ", "\n  exceeded: ", "")));
+                                .collect(Collectors.joining(", ", "exceeded: ", "")));
             }
             reportListener.accept(summary);
             return result;
         } catch (RuntimeException | AssertionError failure) {
             throw new AssertionError(
-                    summary + "; " + failure.getMessage() + "\n  " + String.join("\n  ", details)
+                    summary + "\n  " + failure.getMessage() + "\n  " + String.join("\n  ", details)
                             + "\n  reproduce with: australis soak " + scenario.seed() + " 1 --overload "
                             + utilizationPercent + " --triggers " + scenario.trigger(),
                     failure);
@@ -88,9 +96,10 @@ public final class OverloadSimulation implements SeededSimulation {
     OverloadResult measureOverload() {
         details.add(scenario.describeCluster());
         LoadedCluster cluster = new LoadedCluster(world, scenario);
-        Calibration calibration = Calibration.calibrateCluster(cluster, utilizationPercent / 100.0);
+        Calibration calibration = Calibration.calibrateCluster(
+                cluster, (isSaturated() ? MAX_BUDGETED_PERCENT : utilizationPercent) / 100.0);
         details.add(calibration.describeCosts());
-        if (scenario.trigger() == Trigger.COLD_START) {
+        if (!isSaturated() && scenario.trigger() == Trigger.COLD_START) {
             world = new SimulatedWorld(scenario.seed());
             cluster = new LoadedCluster(world, scenario);
             cluster.setScales(calibration.scales());
@@ -99,24 +108,35 @@ public final class OverloadSimulation implements SeededSimulation {
         Timeline timeline = new Timeline(cluster, calibration.healthy());
         List<Budget.Measurement> measurements;
         try {
-            measurements = measureBudgets(cluster, timeline, calibration);
+            measurements = isSaturated()
+                    ? new SaturationRun(cluster, timeline).measureBudgets(calibration, utilizationPercent / 100.0)
+                    : measureBudgets(cluster, timeline, calibration);
         } finally {
             details.addAll(timeline.formatTable());
         }
-        cluster.verifyRecord();
-        return new OverloadResult(calibration.utilization(), measurements);
+        OverloadResult result = new OverloadResult(calibration.utilization(), measurements);
+        summary += ", " + result;
+        // Live work has priority, so stable output may stand still for as long as the demand exceeds the capacity.
+        cluster.verifyRecord(isSaturated() ? Severity.LONG_STALL : Severity.LATENESS);
+        return result;
+    }
+
+    private boolean isSaturated() {
+        return utilizationPercent > 100;
     }
 
     private List<Budget.Measurement> measureBudgets(LoadedCluster cluster, Timeline timeline, Calibration calibration) {
         Usage healthy = calibration.healthy();
+        HeapGrowth heapGrowth = new HeapGrowth(cluster);
         cluster.resetMaxima();
         Usage triggerStart = cluster.getTotalUsage();
         TriggerRun triggerRun = new TriggerRun(cluster, timeline);
         Backlog backlog = Backlog.computeBacklog(healthy, scenario.getCoresPerHost(), triggerRun.runTrigger());
         Usage triggerEnd = cluster.getTotalUsage();
+        heapGrowth.takeSample();
         long boundNanos = backlog.computeBoundNanos();
         long timeoutNanos = boundNanos + Math.max(boundNanos, MIN_OVERRUN_NANOS);
-        Usage recoveryEnd = awaitRecovery(cluster, timeline, boundNanos, timeoutNanos);
+        Usage recoveryEnd = awaitRecovery(cluster, timeline, heapGrowth, boundNanos, timeoutNanos);
         long recoveryNanos = recoveryEnd.subtract(triggerEnd).durationNanos();
         double recoverySeconds = recoveryNanos < timeoutNanos ? recoveryNanos / 1e9 : Double.POSITIVE_INFINITY;
 
@@ -136,7 +156,8 @@ public final class OverloadSimulation implements SeededSimulation {
                 Budget.LOOP_TASK.createMeasurement(
                         (double) longestTask.cpuNanos() / MILLISECOND,
                         Budget.MAX_TASK_MILLIS,
-                        longestTask.description()));
+                        longestTask.description()),
+                heapGrowth.getMeasurement());
         return utilizationPercent <= MAX_BUDGETED_PERCENT
                 ? measurements
                 : measurements.stream()
@@ -151,7 +172,8 @@ public final class OverloadSimulation implements SeededSimulation {
     }
 
     /** Returns the total usage at the recovery, or at the timeout. */
-    private Usage awaitRecovery(LoadedCluster cluster, Timeline timeline, long boundNanos, long timeoutNanos) {
+    private Usage awaitRecovery(
+            LoadedCluster cluster, Timeline timeline, HeapGrowth heapGrowth, long boundNanos, long timeoutNanos) {
         long startTime = world.getTime();
         Usage recoveryEnd = cluster.getTotalUsage();
         while (world.getTime() - recoveryEnd.durationNanos() < CONFIRMATION_NANOS
@@ -161,6 +183,9 @@ public final class OverloadSimulation implements SeededSimulation {
             timeline.runFor(InputData.TICK_NANOS);
             if (!wasRecovered) {
                 recoveryEnd = cluster.getTotalUsage();
+                if ((world.getTime() - startTime) % HEAP_SAMPLE_PERIOD_NANOS == 0) {
+                    heapGrowth.takeSample();
+                }
                 if (wasWithinBound && world.getTime() - startTime > boundNanos) {
                     details.add("at the bound, " + timeline.describeSlowestQuery());
                 }

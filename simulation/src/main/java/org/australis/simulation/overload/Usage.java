@@ -10,6 +10,7 @@ import java.util.TreeMap;
  * @param hotKeyNanos the CPU time that a hot key has added to the usual cost of rows
  * @param cpuNanosByKind by {@link #MESSAGES}, {@link #FILES}, {@link #STEPS} and {@link #ROWS}
  * @param cpuNanosByPurpose the CPU time of steps and their rows, by what they compute
+ * @param rowNanosByHost the part of {@code cpuNanosByHost} that was charged for rows
  * @param keyRowNanosByHost the usual cost of the rows that a hot key would make expensive
  */
 record Usage(
@@ -22,6 +23,7 @@ record Usage(
         Map<String, Long> cpuNanosByKind,
         Map<String, Long> cpuNanosByPurpose,
         Map<String, Long> cpuNanosByHost,
+        Map<String, Long> rowNanosByHost,
         Map<String, Long> keyRowNanosByHost,
         Map<String, Long> cpuNanosByNode,
         Map<String, Long> loopNanosByNode) {
@@ -43,6 +45,7 @@ record Usage(
                 subtractValues(cpuNanosByKind, earlier.cpuNanosByKind),
                 subtractValues(cpuNanosByPurpose, earlier.cpuNanosByPurpose),
                 subtractValues(cpuNanosByHost, earlier.cpuNanosByHost),
+                subtractValues(rowNanosByHost, earlier.rowNanosByHost),
                 subtractValues(keyRowNanosByHost, earlier.keyRowNanosByHost),
                 subtractValues(cpuNanosByNode, earlier.cpuNanosByNode),
                 subtractValues(loopNanosByNode, earlier.loopNanosByNode));

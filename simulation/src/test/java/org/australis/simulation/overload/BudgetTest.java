@@ -120,6 +120,7 @@ class BudgetTest {
                 Map.of(),
                 Map.of("host", cpuNanos),
                 Map.of("host", cpuNanos / 2),
+                Map.of("host", cpuNanos / 2),
                 Map.of(),
                 Map.of());
     }

@@ -18,4 +18,14 @@ class OverloadSimulationTest {
         // If work took no time, the backlog of 18 s would end within a second.
         assertThat(result.getMeasurement(Budget.RECOVERY_TIME).value()).isGreaterThan(5);
     }
+
+    @Test
+    void saturatedClusterLosesNothingAndAnswersStatements() {
+        OverloadResult result = new OverloadSimulation(3, 150, List.of(Trigger.values()), _ -> {}).measureOverload();
+        assertThat(result.listViolations())
+                .extracting(Budget.Measurement::budget)
+                .doesNotContain(Budget.ANSWER_TIME, Budget.HEAP_GROWTH);
+        assertThat(result.getMeasurement(Budget.HEAP_GROWTH).value()).isPositive();
+        assertThat(result.getMeasurement(Budget.SOURCE_RATE).limit()).isCloseTo(1.1 / 1.5, within(1e-9));
+    }
 }
