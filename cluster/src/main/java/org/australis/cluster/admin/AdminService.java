@@ -42,7 +42,6 @@ public final class AdminService {
     private static final RpcMethod<SqlRequest, SqlResponse> COORDINATE_SQL =
             new RpcMethod<>("coordinate_sql", SqlRequest.class, SqlResponse.class);
     private static final long COORDINATOR_HEDGE_NANOS = Timestamps.SECOND;
-    private static final long COORDINATOR_TIMEOUT_NANOS = 6 * Timestamps.SECOND;
 
     /** The text, the statements and the results of a script of short statements. */
     private static final int SCRIPT_BYTES_PER_CHARACTER = 16;
@@ -109,13 +108,15 @@ public final class AdminService {
 
     /** Falls back to this node, where the statements that need no leader still work. */
     private CompletableFuture<String> selectCoordinator() {
+        // A ping on a dead connection fails after one session timeout, and its retry gets another.
+        long timeoutNanos = 2 * endpoint.timeouts().sessionTimeoutNanos();
         return HedgedCall.start(
                         endpoint.scheduler(),
                         endpoint.config().catalogVoters(),
                         COORDINATOR_HEDGE_NANOS,
-                        COORDINATOR_TIMEOUT_NANOS,
+                        timeoutNanos,
                         voter -> endpoint.rpc()
-                                .call(voter, AdminMethods.PING, new AdminMethods.Ping(), COORDINATOR_TIMEOUT_NANOS)
+                                .call(voter, AdminMethods.PING, new AdminMethods.Ping(), timeoutNanos)
                                 .thenApply(response -> {
                                     if (!response.catalogAvailable()) {
                                         throw new AustralisException(

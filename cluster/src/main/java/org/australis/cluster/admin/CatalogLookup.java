@@ -5,12 +5,10 @@ import org.australis.cluster.catalog.CatalogKind;
 import org.australis.cluster.catalog.CatalogState;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.core.AustralisException;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
 
 /** Reads that reflect the client's earlier statements whenever the leader is reachable, and work when it is not. */
 final class CatalogLookup {
-    private static final long CONFIRMATION_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
 
     private CatalogLookup() {}
 
@@ -20,7 +18,7 @@ final class CatalogLookup {
         if (catalog.getSnapshot().getEntryVersion(kind, name) != 0) {
             return catalog.trySynchronize().thenApply(snapshot -> requireEntry(snapshot, kind, name));
         }
-        return catalog.synchronize(CONFIRMATION_TIMEOUT_NANOS).handle((snapshot, error) -> {
+        return catalog.synchronize(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS).handle((snapshot, error) -> {
             CatalogState copy = catalog.getSnapshot();
             if (error == null || copy.getEntryVersion(kind, name) != 0) {
                 return requireEntry(copy, kind, name);

@@ -5,11 +5,10 @@ import java.util.function.Function;
 import org.australis.cluster.catalog.ReplicatedCatalog;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
-import org.australis.core.time.Timestamps;
 
 /** Builds and submits drafts one at a time, and builds one again when another node's change came first. */
 final class DraftCommitter {
-    private static final long SYNCHRONIZE_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
+
     private static final int MAX_ATTEMPT_COUNT = 10;
 
     private final ReplicatedCatalog catalog;
@@ -36,7 +35,7 @@ final class DraftCommitter {
                     AustralisException.Code.UNAVAILABLE,
                     "concurrent catalog changes came first in " + MAX_ATTEMPT_COUNT + " attempts; nothing was changed");
         }
-        return catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS).thenCompose(state -> {
+        return catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS).thenCompose(state -> {
             CatalogDraft draft = new CatalogDraft(state);
             return editor.apply(draft)
                     .thenCompose(result -> draft.isEmpty()

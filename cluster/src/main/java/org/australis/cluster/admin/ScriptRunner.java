@@ -20,7 +20,7 @@ import org.australis.sql.statement.Statement;
 
 /** Runs the statements of a script in order, up to the first error. Consecutive statements of one kind run as a group. */
 final class ScriptRunner {
-    private static final long SYNCHRONIZE_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
+
     private static final long MEASUREMENT_POLL_NANOS = 100 * Timestamps.MILLISECOND;
 
     /** How long after start-up a placement waits for round trips. Later, a region that never answered counts as far. */
@@ -116,7 +116,7 @@ final class ScriptRunner {
     private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group) {
         return switch (group.getFirst()) {
             case Statement.CreateStream _ ->
-                catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS)
+                catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
                         .thenCompose(snapshot ->
                                 streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
             case Statement.AlterStream _ ->
@@ -126,7 +126,7 @@ final class ScriptRunner {
             case Statement.AlterSite site ->
                 catalog.trySynchronize().thenCompose(snapshot -> streamStatements.alterSite(site, snapshot));
             case Statement.ForceRecovery recovery ->
-                catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS)
+                catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
                         .thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
             case Statement.Show show ->
                 readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));

@@ -24,10 +24,15 @@ import org.slf4j.LoggerFactory;
 
 /** A node's access to the Raft catalog. {@link WatchSelector} keeps its copy current. */
 public final class ReplicatedCatalog implements Catalog {
+    /** How long a change waits for the leader. It covers an election. */
+    public static final long CHANGE_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
+
+    /** How long a request waits for the leader if its caller should learn soon that there is none. */
+    public static final long LOOKUP_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedCatalog.class);
     private static final long WATCH_CHECK_PERIOD_NANOS = 2 * Timestamps.SECOND;
     private static final long OPTIONAL_SYNCHRONIZE_TIMEOUT_NANOS = Timestamps.SECOND;
-    private static final long SUBMIT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
 
     /** A large transaction goes to the leader alone at first; a small one goes to all voters almost at once. */
     private static final long HEDGE_NANOS_PER_BYTE = 2 * Timestamps.MICROSECOND;
@@ -114,7 +119,7 @@ public final class ReplicatedCatalog implements Catalog {
             responses.add(Futures.collectAll(List.copyOf(responses.subList(startIndex, endIndex)))
                     .thenCompose(_ -> submitPart(part, hedgeDelayNanos)));
         }
-        long updateTimeoutNanos = SUBMIT_TIMEOUT_NANOS + HEDGE_NANOS_PER_BYTE * writer.size();
+        long updateTimeoutNanos = CHANGE_TIMEOUT_NANOS + HEDGE_NANOS_PER_BYTE * writer.size();
         return Futures.prefixError(responses.getLast(), "the catalog did not confirm the change")
                 .thenCompose(response ->
                         awaitVersion(response.current(), updateTimeoutNanos).thenApply(_ -> response.applied()));
@@ -169,7 +174,7 @@ public final class ReplicatedCatalog implements Catalog {
         SubmitRequest request = new SubmitRequest(part, copy.getReceivedVersion());
         Set<String> targets = new LinkedHashSet<>(watches.listLeaders());
         targets.addAll(endpoint.config().catalogVoters());
-        long timeoutNanos = SUBMIT_TIMEOUT_NANOS + hedgeDelayNanos;
+        long timeoutNanos = CHANGE_TIMEOUT_NANOS + hedgeDelayNanos;
         return HedgedCall.start(
                 endpoint.scheduler(),
                 List.copyOf(targets),

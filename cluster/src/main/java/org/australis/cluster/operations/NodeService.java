@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class NodeService {
     private static final RpcMethod<AdminMethods.Ping, ReplicaReport> GET_REPLICA_REPORT =
             new RpcMethod<>("get_replica_report", AdminMethods.Ping.class, ReplicaReport.class);
-    private static final long SYNCHRONIZE_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
 
     /** A replica that is less than this behind the others is current. It covers the delay between distant regions. */
     private static final long REPORT_INTERVAL_NANOS = 500 * Timestamps.MILLISECOND;
@@ -110,7 +109,7 @@ public final class NodeService {
 
     /** Any failure is UNAVAILABLE, so that a client leaves a node that is cut off or whose credentials are revoked. */
     private CompletableFuture<CatalogState> synchronizeCatalog() {
-        return catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS).exceptionally(error -> {
+        return catalog.synchronize(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS).exceptionally(error -> {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
                     "cannot read the current catalog: "
