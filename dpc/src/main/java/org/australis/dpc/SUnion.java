@@ -2,13 +2,14 @@ package org.australis.dpc;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.australis.core.io.Environment;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.OriginTimeline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The serializing input operator. It reduces the boundaries of all channels to one stable and one tentative frontier,
@@ -16,8 +17,8 @@ import org.australis.protocol.feed.OriginTimeline;
  * Fragments that have the same input and deadline share one instance.
  */
 public final class SUnion {
-    /** A frontier that is not on the grid is passed on once it has stood still for this long. */
-    private static final long GRID_FLUSH_NANOS = 300 * Timestamps.MILLISECOND;
+    /** Input is paced only if the deadline is at least this many ticks. */
+    private static final int MIN_DEADLINE_TICK_COUNT = 8;
 
     /** A fragment that reads through this union. */
     interface Listener {
@@ -33,9 +34,8 @@ public final class SUnion {
     private final TurnQueue turns;
     private final WakeupTimer deadlineTimer;
     private final Set<Listener> listeners = new LinkedHashSet<>();
-    private long stableFrontier = Timestamps.BEGINNING;
-    private long tentativeFrontier = Timestamps.BEGINNING;
-    private long exactStableFrontier = Timestamps.BEGINNING;
+    private final FrontierPacer stableFrontier;
+    private final FrontierPacer tentativeFrontier;
     private long lastAdvanceNanos;
     private boolean late;
     private boolean refreshScheduled;
@@ -45,10 +45,18 @@ public final class SUnion {
     /**
      * Creates a union that waits for a channel until other input is {@code deadlineNanos} old.
      *
-     * @param boundaryGrid frontiers are rounded down to it while input flows
+     * @param boundaryGrid only boundaries that reach one of its times can cause output, or null to pace no frontier
      */
-    public SUnion(Environment environment, FragmentInput input, long deadlineNanos, TimeGrid boundaryGrid) {
-        this.boundaryGrid = boundaryGrid;
+    public SUnion(Environment environment, FragmentInput input, long deadlineNanos, @Nullable TimeGrid boundaryGrid) {
+        this.boundaryGrid = Objects.requireNonNullElse(boundaryGrid, TimeGrid.FINEST);
+        long tickNanos = environment.timeouts().heartbeatIntervalNanos();
+        TimeGrid stepGrid = boundaryGrid != null
+                        && boundaryGrid.width() == 1
+                        && deadlineNanos >= MIN_DEADLINE_TICK_COUNT * tickNanos
+                ? new TimeGrid(tickNanos, 0)
+                : this.boundaryGrid;
+        stableFrontier = new FrontierPacer(stepGrid, stepGrid.width() + tickNanos / 2);
+        tentativeFrontier = new FrontierPacer(stepGrid, stepGrid.width() + tickNanos / 2);
         this.environment = environment;
         this.input = input;
         timeline = new OriginTimeline(deadlineNanos);
@@ -66,7 +74,7 @@ public final class SUnion {
 
     /** Records that the rows of a span have changed, so that a lane that has read it can be revised. */
     public void recordChange(Span span, long originNanos) {
-        if (span.from() < tentativeFrontier) {
+        if (span.from() < tentativeFrontier.getFrontier()) {
             listeners.forEach(listener -> listener.onInputChange(span, originNanos));
         }
     }
@@ -81,7 +89,7 @@ public final class SUnion {
 
     /** Returns the end of the span that is stable on every channel. */
     public long getStableFrontier() {
-        return stableFrontier;
+        return stableFrontier.getFrontier();
     }
 
     /** Returns whether a boundary beyond {@code frontier} was sent more than {@code ageNanos} ago. */
@@ -98,15 +106,15 @@ public final class SUnion {
 
     /** Returns how far a tentative lane may read: it waits for each channel that is busy or has not missed a deadline. */
     long getTentativeFrontier() {
-        return tentativeFrontier;
+        return tentativeFrontier.getFrontier();
     }
 
     /** Returns whether every channel that holds the stable frontier back is about to advance it. */
     boolean isReceivingBacklog() {
-        return input.getStableLimit() > exactStableFrontier
+        return input.getStableLimit() > stableFrontier.getExactFrontier()
                 && input.getChannels().stream()
-                        .allMatch(channel ->
-                                channel.getStableFrontier() > exactStableFrontier || channel.isReceivingBacklog());
+                        .allMatch(channel -> channel.getStableFrontier() > stableFrontier.getExactFrontier()
+                                || channel.isReceivingBacklog());
     }
 
     /** Returns for how long the stable frontier has stood still. */
@@ -154,18 +162,15 @@ public final class SUnion {
             }
         }
 
-        if (stable > exactStableFrontier) {
-            exactStableFrontier = stable;
-            lastAdvanceNanos = now;
-        }
-        stable = now - lastAdvanceNanos >= GRID_FLUSH_NANOS ? stable : roundToGrid(stable);
-        available = roundToGrid(available);
-        boolean nowLate = overdueFrontier > stable;
-        boolean changed = stable > stableFrontier || available > tentativeFrontier || nowLate != late;
-        stableFrontier = Math.max(stableFrontier, stable);
-        tentativeFrontier = Math.max(tentativeFrontier, available);
-        late = nowLate;
-        armDeadlineTimer();
+        lastAdvanceNanos = stable > stableFrontier.getExactFrontier() ? now : lastAdvanceNanos;
+        boolean changed = stableFrontier.update(stable, now);
+        changed |= tentativeFrontier.update(roundToGrid(available), now);
+        changed |= late != overdueFrontier > getStableFrontier();
+        late = overdueFrontier > getStableFrontier();
+        // A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary.
+        deadlineTimer.requestWakeup(Math.min(
+                timeline.findNextDeadline(getStableFrontier()),
+                Math.min(stableFrontier.findFlushNanos(), tentativeFrontier.findFlushNanos())));
         if (changed) {
             List.copyOf(listeners).forEach(Listener::onFrontierChange);
         }
@@ -173,12 +178,5 @@ public final class SUnion {
 
     private long roundToGrid(long time) {
         return boundaryGrid.roundDown(time);
-    }
-
-    /** A timer that is due too early is left alone, so healthy input costs one timer per deadline, not per boundary. */
-    private void armDeadlineTimer() {
-        deadlineTimer.requestWakeup(Math.min(
-                timeline.findNextDeadline(stableFrontier),
-                exactStableFrontier > stableFrontier ? lastAdvanceNanos + GRID_FLUSH_NANOS : Long.MAX_VALUE));
     }
 }

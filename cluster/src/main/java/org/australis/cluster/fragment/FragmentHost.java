@@ -274,10 +274,11 @@ public final class FragmentHost {
 
     private void poll() {
         scans.poll();
+        long now = endpoint.monotonicNanos();
         for (StageReplica replica : replicas.values()) {
             if (!replica.isClosed()) {
                 try {
-                    replica.poll();
+                    replica.poll(now);
                 } catch (UncheckedIOException | AustralisException exception) {
                     replica.onFailure(exception);
                 }

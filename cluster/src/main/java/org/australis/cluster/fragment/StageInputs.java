@@ -14,7 +14,6 @@ import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
-import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.SUnion;
@@ -73,7 +72,7 @@ final class StageInputs implements FragmentInput {
                 endpoint.environment(),
                 this,
                 query.getEntry().stages().get(id.stage()).deadlineNanos(),
-                TimeGrid.FINEST);
+                null);
         List<QueryPlan.StageInput> producers = query.getStage(id.stage()).inputs();
         for (int port = 0; port < producers.size(); port++) {
             if (producers.get(port).scan()) {

@@ -27,6 +27,7 @@ import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
+import org.australis.protocol.feed.OriginTimeline;
 import org.australis.protocol.session.Session;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,6 +53,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private final OutputRepairer repairer;
 
     private final CorrectionEstimator correction = new CorrectionEstimator();
+    private final PollPacer pollPacer;
     private FragmentProgram program;
     /** The stable lane while there is no fragment. */
     private Lane idleLane;
@@ -81,6 +83,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         this.query = query;
         this.id = id;
         startNanos = endpoint.monotonicNanos();
+        pollPacer = new PollPacer(endpoint.timeouts(), query.getEntry().maxDelayNanos(), startNanos);
         isFrontierFinal = !endpoint.storage().exists(id.toDirectory());
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
@@ -148,7 +151,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         Objects.requireNonNull(inputs).updateReplicas();
     }
 
-    void poll() {
+    void poll(long now) {
+        if (!pollPacer.tryPoll(now)) {
+            return;
+        }
         if (inputs == null || !stopAtDropEnd()) {
             stopAtSpanEnd();
         }
@@ -320,6 +326,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     @Override
     public void emit(EncodedBucket encoded, long originNanos, boolean isRevision) {
         Bucket bucket = encoded.bucket();
+        if (originNanos != OriginTimeline.NO_ORIGIN
+                && bucket.to() > getOutputs().getFirst().getLiveFrontier()) {
+            pollPacer.recordOutput(endpoint.monotonicNanos());
+        }
         output.publishBucket(
                 encoded,
                 originNanos,
@@ -461,7 +471,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         String scanFailure = source.findUpstreamFailure(true);
         if (scanFailure != null) {
             fail(FailureEntry.Cause.ERROR, scanFailure, Timestamps.BEGINNING);
-        } else if (recovery.hasNoPeerWithLaterState() && source.isTrimmedEverywhere()) {
+        } else if (source.isTrimmedEverywhere() && recovery.hasNoPeerWithLaterState()) {
             fail(
                     FailureEntry.Cause.STATE_LOST,
                     getName() + " has no state after "
