@@ -96,7 +96,7 @@ public final class Lane {
     }
 
     /** Makes the lane emit from a later time on. Its state is discarded if a warm-up from empty state is shorter. */
-    void skipOutputTo(long newOutputFrom) {
+    public void skipOutputTo(long newOutputFrom) {
         outputFrom = newOutputFrom;
         if (program.findWarmUpStart(newOutputFrom) > cursor) {
             cursor = program.findWarmUpStart(newOutputFrom);

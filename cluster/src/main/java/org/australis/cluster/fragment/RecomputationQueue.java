@@ -1,8 +1,13 @@
 package org.australis.cluster.fragment;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import org.australis.core.io.Capacities;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
@@ -15,11 +20,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecomputationQueue {
     private static final int MAX_UNSHARED_STEP_COUNT = 8;
+    private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
 
     private record Entry(ScanRecomputation recomputation, long position, long sequence) {}
 
     private final Scheduler scheduler;
     private final int blockRowCount;
+    private final RecomputedBuckets buckets;
+    /** For each scan with several outputs that has a running step, the recomputations that may need no step after it. */
+    private final Map<RunningScan, List<Entry>> waitersByScan = new HashMap<>();
+
     private final PriorityQueue<Entry> entries =
             new PriorityQueue<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
     /** The number of running steps of each block, oldest block first. */
@@ -29,9 +39,10 @@ final class RecomputationQueue {
     private int unsharedStepCount;
     private boolean dispatchScheduled;
 
-    RecomputationQueue(Scheduler scheduler, int stepRowCount) {
+    RecomputationQueue(Scheduler scheduler, Capacities capacities) {
+        buckets = new RecomputedBuckets(capacities.heapBytes() / HEAP_BYTES_PER_CACHE_BYTE);
         // Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted.
-        blockRowCount = stepRowCount * 5 / 2;
+        blockRowCount = capacities.stepRowCount() * 5 / 2;
         this.scheduler = scheduler;
     }
 
@@ -43,6 +54,7 @@ final class RecomputationQueue {
 
     /** Frees the blocks if no recomputation is running. */
     void releaseBlocks() {
+        buckets.removeClosedScans();
         if (entries.isEmpty()) {
             stepCounts.values().removeIf(count -> count == 0);
         }
@@ -60,7 +72,11 @@ final class RecomputationQueue {
         dispatchScheduled = false;
         Entry entry = entries.remove();
         try {
-            if (entry.recomputation().needsStep() && !tryStartStep(entry.recomputation(), entry.position())) {
+            List<Entry> waiters = waitersByScan.get(entry.recomputation().getScan());
+            if (waiters != null) {
+                waiters.add(entry);
+            } else if (entry.recomputation().needsStep(buckets)
+                    && !tryStartStep(entry.recomputation(), entry.position())) {
                 entries.add(entry);
                 return;
             }
@@ -79,7 +95,7 @@ final class RecomputationQueue {
             if (unsharedStepCount == MAX_UNSHARED_STEP_COUNT) {
                 return false;
             }
-            recomputation.startStep(input, Timestamps.END, () -> {
+            recomputation.startStep(input, Timestamps.END, _ -> {
                 unsharedStepCount--;
                 scheduleDispatch();
             });
@@ -91,11 +107,22 @@ final class RecomputationQueue {
             return false;
         }
         block.getRows().join();
-        recomputation.startStep(block, stableEnd, () -> {
+        RunningScan scan = recomputation.getScan();
+        recomputation.startStep(block, stableEnd, segments -> {
             stepCounts.merge(block, -1, Integer::sum);
+            List<Entry> waiters = waitersByScan.remove(scan);
+            if (waiters != null) {
+                entries.addAll(waiters);
+                if (!segments.isEmpty() && segments.getFirst().isStable()) {
+                    buckets.addBucket(scan, segments);
+                }
+            }
             scheduleDispatch();
         });
         stepCounts.merge(block, 1, Integer::sum);
+        if (scan.countOutputs() > 1) {
+            waitersByScan.put(scan, new ArrayList<>());
+        }
         return true;
     }
 

@@ -105,6 +105,14 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         return closed;
     }
 
+    int countOutputs() {
+        return broadcasters.size();
+    }
+
+    boolean isBusy() {
+        return isRunning() && fragment.isBusy();
+    }
+
     boolean hasSubscribers() {
         return broadcasters.stream().anyMatch(LiveBroadcaster::hasSubscribers);
     }
@@ -120,7 +128,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     /** Polls the fragment, and publishes the stall if a silence has begun or ended. */
     void poll() {
         fragment.poll();
-        boolean isBusy = isRunning() && fragment.isBusy();
+        boolean isBusy = isBusy();
         broadcasters.forEach(broadcaster -> broadcaster.setBusy(isBusy));
         if (isSilent() != wasSilent) {
             publishStall();

@@ -52,8 +52,7 @@ final class ScanHost {
         this.resources = resources;
         this.endpoint = endpoint;
         this.partitions = partitions;
-        recomputations = new RecomputationQueue(
-                endpoint.scheduler(), endpoint.capacities().stepRowCount());
+        recomputations = new RecomputationQueue(endpoint.scheduler(), endpoint.capacities());
     }
 
     /** Returns the running scan, or null if this node cannot serve it yet. */

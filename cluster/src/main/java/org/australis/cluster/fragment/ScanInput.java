@@ -73,6 +73,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     /** When the newest input of an active stream was sent, or when backlog last arrived. */
     private long lastInputNanos = Long.MIN_VALUE / 2;
 
+    private long lastBacklogNanos = Long.MIN_VALUE / 2;
     private long nextDescriptionNanos;
 
     private final Runnable resetListener;
@@ -121,6 +122,10 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     /** Returns when the newest input of an active stream was sent. */
     long getLastInputNanos() {
         return lastInputNanos;
+    }
+
+    boolean isReceivingBacklog() {
+        return clock.monotonicNanos() - lastBacklogNanos < LONG_STALL_NANOS;
     }
 
     List<MissingInput> describeSilentStreams() {
@@ -227,6 +232,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
             if (isLive || !view.getStreams().get(streamIndexes[0]).isPaused()) {
                 lastInputNanos = Math.max(lastInputNanos, isLive ? originNanos : clock.monotonicNanos());
+                lastBacklogNanos = isLive ? lastBacklogNanos : clock.monotonicNanos();
             }
             long origin = isLive ? originNanos : OriginTimeline.NO_ORIGIN;
             union.recordChange(new Span(from, to), origin);

@@ -1,9 +1,12 @@
 package org.australis.cluster.fragment;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.dpc.EncodedBucket;
 import org.australis.dpc.FragmentInput;
 import org.australis.dpc.FragmentProgram;
 import org.australis.dpc.Lane;
@@ -11,6 +14,7 @@ import org.australis.protocol.admin.Futures;
 import org.australis.protocol.admin.WorkMeter;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.OriginTimeline;
+import org.australis.protocol.feed.Segment;
 import org.australis.protocol.session.Session;
 
 /** Answers one fetch from a scan by running its operators over the ingest log again. */
@@ -75,13 +79,18 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         return true;
     }
 
+    RunningScan getScan() {
+        return scan;
+    }
+
     ScanInput getInput() {
         return scan.getInput();
     }
 
-    /** Returns false after ending the answer. The recomputation then stays busy, so it is not queued again. */
-    boolean needsStep() {
+    /** Returns false after sending output from {@code buckets}, or ending the answer. It then stays busy, so it is not queued again. */
+    boolean needsStep(RecomputedBuckets buckets) {
         ScanInput input = scan.getInput();
+        Segment stored = buckets.findSegment(scan, output, lane.getOutputFrontier());
         if (scan.isClosed() || !session.isOpen()) {
             session.close();
         } else if (lane.getOutputFrontier() >= end) {
@@ -89,14 +98,26 @@ final class ScanRecomputation implements FeedProvider.Transfer {
             isDone = true;
         } else if (lane.getCursor() < input.getRetainedFrom()) {
             session.send(new FeedMessage.Trimmed(Timestamps.add(input.getRetainedFrom(), program.lookback()))::write);
+        } else if (stored != null) {
+            lane.skipOutputTo(stored.to());
+            sendSegment(stored);
+            requestNextStep();
+        } else if (lane.getOutputFrontier() >= input.getUnion().getStableFrontier()
+                && (input.isReceivingBacklog() || scan.isBusy())) {
+            // Tentative history would soon be outdated, or delay live output. The consumer asks again.
+            session.close();
         } else {
             return true;
         }
         return false;
     }
 
-    /** Starts a step that reads {@code input} up to {@code limit} at most. {@code endListener} runs when it has ended. */
-    void startStep(FragmentInput input, long limit, Runnable endListener) {
+    /**
+     * Starts a step that reads {@code input} up to {@code limit} at most.
+     *
+     * @param endListener gets the segment of each output, or none after a warm-up or a failure
+     */
+    void startStep(FragmentInput input, long limit, Consumer<List<Segment>> endListener) {
         // A stable answer may exceed the request, which saves cutting the shared block for each consumer.
         long stepLimit = limit == Timestamps.END ? end : limit;
         long stableFrontier = getInput().getUnion().getStableFrontier();
@@ -105,19 +126,18 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         meter.recordStep(step.describeWork(true, WorkMeter.Purpose.RECOMPUTATION));
         Futures.addCallbacks(
                 scheduler.offloadInBackground(() -> Optional.ofNullable(step.computeOutput(true))
-                        .map(bucket -> bucket.segments().get(output))),
-                segment -> {
+                        .map(EncodedBucket::segments)
+                        .orElse(List.of())),
+                segments -> {
                     step.advanceLane();
-                    endListener.run();
-                    segment.ifPresent(rows -> {
-                        isStable &= rows.isStable();
-                        session.send(new FeedMessage.Data(rows, OriginTimeline.NO_ORIGIN, true)::write);
-                    });
-                    busy = false;
-                    onWritable();
+                    endListener.accept(segments);
+                    if (!segments.isEmpty()) {
+                        sendSegment(segments.get(output));
+                    }
+                    requestNextStep();
                 },
                 error -> {
-                    endListener.run();
+                    endListener.accept(List.of());
                     if (isStableStep) {
                         onFailure(error);
                     } else {
@@ -130,5 +150,15 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     void onFailure(RuntimeException error) {
         scan.onFailure(error);
         session.close();
+    }
+
+    private void sendSegment(Segment segment) {
+        isStable &= segment.isStable();
+        session.send(new FeedMessage.Data(segment, OriginTimeline.NO_ORIGIN, true)::write);
+    }
+
+    private void requestNextStep() {
+        busy = false;
+        onWritable();
     }
 }

@@ -1,0 +1,66 @@
+package org.australis.cluster.fragment;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.australis.protocol.feed.Segment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest recomputed output of a node's scans that have several consumer partitions. Each partition fetches for itself, and
+ * would otherwise have the whole scan computed again.
+ */
+final class RecomputedBuckets {
+    private record Entry(RunningScan scan, List<Segment> segments, long byteCount) {}
+
+    private final long maxBytes;
+    private final Map<RunningScan, TreeMap<Long, Entry>> entriesByScan = new HashMap<>();
+    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private long byteCount;
+
+    RecomputedBuckets(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    /** {@code segments} has the same span for each partition. */
+    void addBucket(RunningScan scan, List<Segment> segments) {
+        Entry entry = new Entry(
+                scan,
+                segments,
+                segments.stream().mapToLong(Segment::estimateBytes).sum());
+        entriesByScan
+                .computeIfAbsent(scan, _ -> new TreeMap<>())
+                .put(segments.getFirst().from(), entry);
+        entries.addLast(entry);
+        byteCount += entry.byteCount();
+        while (byteCount > maxBytes) {
+            removeOldest();
+        }
+    }
+
+    /** Returns the stored output of one partition from {@code time} to the end of its bucket, or null. */
+    @Nullable
+    Segment findSegment(RunningScan scan, int output, long time) {
+        TreeMap<Long, Entry> entriesByStart = entriesByScan.get(scan);
+        Map.Entry<Long, Entry> floor = entriesByStart == null ? null : entriesByStart.floorEntry(time);
+        Segment segment = floor == null ? null : floor.getValue().segments().get(output);
+        return segment != null && segment.to() > time ? segment.slice(time, segment.to()) : null;
+    }
+
+    void removeClosedScans() {
+        while (!entries.isEmpty() && entries.getFirst().scan().isClosed()) {
+            removeOldest();
+        }
+    }
+
+    private void removeOldest() {
+        Entry oldest = entries.removeFirst();
+        byteCount -= oldest.byteCount();
+        entriesByScan.computeIfPresent(oldest.scan(), (_, entriesByStart) -> {
+            entriesByStart.remove(oldest.segments().getFirst().from(), oldest);
+            return entriesByStart.isEmpty() ? null : entriesByStart;
+        });
+    }
+}
