@@ -2,6 +2,7 @@ package org.australis.cluster.fragment;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.cluster.ingest.LocalPartitions;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.InputProgress;
@@ -35,6 +36,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     private final Scheduler scheduler;
     private final WorkMeter meter;
     private final RecomputationQueue recomputations;
+    private final LocalPartitions partitions;
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
     private final ScanInput input;
@@ -52,6 +54,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
             Endpoint endpoint,
             StepResources resources,
             RecomputationQueue recomputations,
+            LocalPartitions partitions,
             DeployedQuery query,
             int scan,
             ScanInput input,
@@ -59,6 +62,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         scheduler = endpoint.scheduler();
         meter = resources.meter();
         this.recomputations = recomputations;
+        this.partitions = partitions;
         this.query = query;
         this.input = input;
         step = new QueryPlan.StageInput(true, scan);
@@ -103,6 +107,10 @@ final class RunningScan implements FeedProvider, FragmentOutput {
 
     boolean isClosed() {
         return closed;
+    }
+
+    boolean isHistoryComplete() {
+        return partitions.isHistoryComplete(input.getKey().partition());
     }
 
     int countOutputs() {

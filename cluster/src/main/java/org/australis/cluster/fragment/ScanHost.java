@@ -74,6 +74,7 @@ final class ScanHost {
                     endpoint,
                     resources,
                     recomputations,
+                    partitions,
                     query,
                     feed.scan(),
                     findOrCreateInput(createInputKey(query, feed, partition, view, isOutdated), view),

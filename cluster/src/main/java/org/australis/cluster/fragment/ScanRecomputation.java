@@ -97,7 +97,8 @@ final class ScanRecomputation implements FeedProvider.Transfer {
             session.send(new FeedMessage.FetchDone()::write);
             isDone = true;
         } else if (lane.getCursor() < input.getRetainedFrom()) {
-            session.send(new FeedMessage.Trimmed(Timestamps.add(input.getRetainedFrom(), program.lookback()))::write);
+            session.send(new FeedMessage.Trimmed(
+                    Timestamps.add(input.getRetainedFrom(), program.lookback()), scan.isHistoryComplete())::write);
         } else if (stored != null) {
             lane.skipOutputTo(stored.to());
             sendSegment(stored);

@@ -110,6 +110,12 @@ public final class IngestService implements LocalPartitions {
         return partition == null ? null : partition.findStoredView();
     }
 
+    @Override
+    public boolean isHistoryComplete(PartitionId id) {
+        Member member = findMember(id);
+        return member != null && member.isHistoryComplete();
+    }
+
     /** Returns this node's part in a partition, or null if it holds no copy. */
     public @Nullable Member findMember(PartitionId id) {
         HostedPartition partition = partitions.get(id);

@@ -196,8 +196,9 @@ final class BacklogFetcher implements SessionHandler {
                 }
             }
             case FeedMessage.FetchDone _ -> finishFetch();
-            case FeedMessage.Trimmed trimmed -> abandonFetch(trimmed.retainedFrom());
-            case FeedMessage.Damaged damaged -> abandonFetch(damaged.isLost() ? damaged.end() : Timestamps.BEGINNING);
+            case FeedMessage.Trimmed trimmed -> abandonFetch(trimmed.retainedFrom(), trimmed.isFinal());
+            case FeedMessage.Damaged damaged ->
+                abandonFetch(damaged.isLost() ? damaged.end() : Timestamps.BEGINNING, true);
             case FeedMessage unexpected ->
                 throw reader.createError("unexpected " + unexpected + " on a backlog session");
         }
@@ -205,7 +206,7 @@ final class BacklogFetcher implements SessionHandler {
 
     @Override
     public void onClose(Session closed) {
-        abandonFetch(Timestamps.BEGINNING);
+        abandonFetch(Timestamps.BEGINNING, false);
     }
 
     private void finishFetch() {
@@ -215,14 +216,14 @@ final class BacklogFetcher implements SessionHandler {
         if (isTentativeFetch) {
             verifiedSpans.add(finished.from(), finished.to());
         } else if (feed.getStableFrontier() < finished.to()) {
-            upstream.recordFailedFetch(Timestamps.BEGINNING);
+            upstream.recordFailedFetch(Timestamps.BEGINNING, false);
         }
         receiver.acceptProgress(false);
     }
 
-    private void abandonFetch(long retainedFrom) {
+    private void abandonFetch(long retainedFrom, boolean isFinal) {
         if (source != null && request != null) {
-            source.recordFailedFetch(retainedFrom);
+            source.recordFailedFetch(retainedFrom, isFinal);
         }
         close();
     }

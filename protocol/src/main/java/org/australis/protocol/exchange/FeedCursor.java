@@ -52,7 +52,7 @@ public final class FeedCursor implements BacklogSender.Cursor {
             return false;
         }
         if (position < feed.getRetainedFrom()) {
-            session.send(new FeedMessage.Trimmed(feed.getRetainedFrom())::write);
+            session.send(new FeedMessage.Trimmed(feed.getRetainedFrom(), true)::write);
             return false;
         }
         long stepEnd = end;

@@ -193,8 +193,7 @@ public final class FeedReceiver {
     public boolean isTrimmedEverywhere() {
         return !selector.getUpstreams().isEmpty()
                 && selector.isComplete()
-                && selector.getUpstreams().stream()
-                        .allMatch(upstream -> upstream.getRetainedFrom() > feed.getStableFrontier());
+                && selector.getUpstreams().stream().allMatch(upstream -> upstream.hasTrimmed(feed.getStableFrontier()));
     }
 
     /** Abandons the current fetch and holds back new ones, or allows them again. */

@@ -40,6 +40,7 @@ final class Upstream implements SessionHandler {
     private long stableFrontier = Timestamps.BEGINNING;
     private long liveFrontier = Timestamps.BEGINNING;
     private long retainedFrom = Timestamps.BEGINNING;
+    private boolean isRefusalFinal;
     private long nextFetchNanos;
 
     private int absentWeight;
@@ -81,6 +82,11 @@ final class Upstream implements SessionHandler {
     /** Returns the start of the replica's data according to its last refusal of a fetch. */
     long getRetainedFrom() {
         return retainedFrom;
+    }
+
+    /** Returns whether the replica will never have data from {@code time}. */
+    boolean hasTrimmed(long time) {
+        return isRefusalFinal && retainedFrom > time;
     }
 
     /** Returns the weight of the input that is absent from the replica's newest segment. */
@@ -155,7 +161,8 @@ final class Upstream implements SessionHandler {
     }
 
     /** Suspends fetches from this replica for a moment, so that another gets its turn. */
-    void recordFailedFetch(long newRetainedFrom) {
+    void recordFailedFetch(long newRetainedFrom, boolean isFinal) {
+        isRefusalFinal = isFinal;
         retainedFrom = newRetainedFrom;
         nextFetchNanos = endpoint.monotonicNanos() + FETCH_RETRY_NANOS;
     }

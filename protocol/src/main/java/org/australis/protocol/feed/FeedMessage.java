@@ -53,8 +53,12 @@ public sealed interface FeedMessage {
     /** The fetch is complete. */
     record FetchDone() implements FeedMessage {}
 
-    /** The fetch begins before the oldest time that the producer can serve. */
-    record Trimmed(long retainedFrom) implements FeedMessage {}
+    /**
+     * The fetch begins before the oldest time that the producer can serve.
+     *
+     * @param isFinal false if the producer may still copy earlier input from a node that has it
+     */
+    record Trimmed(long retainedFrom, boolean isFinal) implements FeedMessage {}
 
     /**
      * The fetch has reached a span up to {@code end} that this replica's disk has lost.
@@ -92,6 +96,7 @@ public sealed interface FeedMessage {
             case Trimmed message -> {
                 writer.writeByte(3);
                 writer.writeLong(message.retainedFrom());
+                writer.writeBoolean(message.isFinal());
             }
             case Replaced message -> {
                 writer.writeByte(5);
@@ -123,7 +128,7 @@ public sealed interface FeedMessage {
                         reader.readVarInt(),
                         reader.readBoolean());
             case 2 -> new FetchDone();
-            case 3 -> new Trimmed(reader.readLong());
+            case 3 -> new Trimmed(reader.readLong(), reader.readBoolean());
             case 4 -> new Failed(reader.readString());
             case 5 -> new Replaced(reader.readLong());
             case 6 -> new Damaged(reader.readLong(), reader.readBoolean());
