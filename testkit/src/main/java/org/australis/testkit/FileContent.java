@@ -115,6 +115,21 @@ final class FileContent {
         System.arraycopy(source, 0, bytes, start, source.length);
     }
 
+    /** Undoes the last change, which is an append that no sync covers. */
+    void undoAppend(int previousSize) {
+        size = previousSize;
+    }
+
+    /** Undoes the last change, which is an overwrite that no sync covers, of a file without {@link #hasUnwrittenBytes}. */
+    void undoOverwrite() {
+        dirtyOverwrites.removeLast().undo(bytes, 0);
+    }
+
+    /** Returns whether a failed sync has marked bytes clean that are not on the disk. */
+    boolean hasUnwrittenBytes() {
+        return !unwrittenRanges.isEmpty() || !unwrittenOverwrites.isEmpty();
+    }
+
     void read(long position, byte[] target, int offset, int length) {
         if (position < 0 || position + length > size) {
             throw new UncheckedIOException(new IOException(

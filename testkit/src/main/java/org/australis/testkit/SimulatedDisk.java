@@ -26,6 +26,7 @@ public final class SimulatedDisk {
 
     private final EventQueue events;
     private final SplittableRandom random;
+    private final QueuedWrites queuedWrites;
     private final NavigableMap<String, FileContent> files = new TreeMap<>();
     private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
     private final List<Rename> pendingRenames = new ArrayList<>();
@@ -43,6 +44,7 @@ public final class SimulatedDisk {
     SimulatedDisk(EventQueue events, SplittableRandom random) {
         this.events = events;
         this.random = random;
+        queuedWrites = new QueuedWrites(events);
     }
 
     /** Sets the capacity, initially 1 TiB. An append that would exceed it fails. */
@@ -149,7 +151,12 @@ public final class SimulatedDisk {
 
     /** {@code crashAction} ends the process after a failed sync. */
     Storage mount(SimulatedScheduler scheduler, Runnable crashAction) {
+        queuedWrites.flushWrites();
         return new MountedStorage(scheduler, crashAction);
+    }
+
+    void loseQueuedWrites() {
+        queuedWrites.loseSuffix(random);
     }
 
     void losePower() {
@@ -200,6 +207,9 @@ public final class SimulatedDisk {
         @Override
         public File open(String path) {
             chargeCall(0);
+            if (!files.containsKey(path)) {
+                queuedWrites.addWrite(() -> files.remove(path));
+            }
             return new OpenFile(this, path, files.computeIfAbsent(path, key -> new FileContent()));
         }
 
@@ -231,7 +241,12 @@ public final class SimulatedDisk {
             for (String deletedPath : paths) {
                 FileContent content = files.remove(deletedPath);
                 if (content != null) {
-                    events.add(WRITEBACK_NANOS, () -> durableFiles.remove(deletedPath, content));
+                    EventQueue.Event writeback =
+                            events.add(WRITEBACK_NANOS, () -> durableFiles.remove(deletedPath, content));
+                    queuedWrites.addWrite(() -> {
+                        writeback.cancel();
+                        files.put(deletedPath, content);
+                    });
                 }
             }
         }
@@ -264,6 +279,7 @@ public final class SimulatedDisk {
         /** Operations complete in request order. A crash drops only the callback, a power loss the effect too. */
         void submit(Runnable callback, Runnable effect) {
             chargeCall(0);
+            queuedWrites.flushWrites();
             long latency = random.nextLong(maxSyncNanos / 4, maxSyncNanos + 1);
             lastCompletionTime = Math.max(lastCompletionTime, events.getTime() + latency);
             int expectedPowerLossCount = powerLossCount;
@@ -308,13 +324,25 @@ public final class SimulatedDisk {
                 throw new UncheckedIOException(new IOException(path + ": No space left on device"));
             }
             storage.chargeCall(length);
-            requireOpen().append(bytes, offset, length);
+            int previousSize = requireOpen().size();
+            content.append(bytes, offset, length);
+            queuedWrites.addWrite(() -> content.undoAppend(previousSize));
+            if (isLimited()) {
+                // A node waits for each append to a disk that is nearly full.
+                queuedWrites.flushWrites();
+            }
         }
 
         @Override
         public void overwrite(long position, byte[] bytes) {
             storage.chargeCall(bytes.length);
-            requireOpen().overwrite(Math.toIntExact(position), bytes);
+            boolean isReversible = !requireOpen().hasUnwrittenBytes();
+            content.overwrite(Math.toIntExact(position), bytes);
+            if (isReversible) {
+                queuedWrites.addWrite(content::undoOverwrite);
+            } else {
+                queuedWrites.flushWrites();
+            }
         }
 
         @Override
@@ -326,6 +354,7 @@ public final class SimulatedDisk {
         @Override
         public void truncate(long size) {
             requireOpen().truncate(size);
+            queuedWrites.flushWrites();
         }
 
         @Override

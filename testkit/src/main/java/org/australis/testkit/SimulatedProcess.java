@@ -138,7 +138,15 @@ public final class SimulatedProcess {
         main.accept(environment);
     }
 
-    /** Kills the process. Its connections are reset, and its unsynced writes stay in the page cache. */
+    /** Like {@link #crash}, but any suffix of the changes of the last 100 ms is lost, back to the last sync, rename or truncation. */
+    public void kill() {
+        if (run != null) {
+            crash();
+            disk.loseQueuedWrites();
+        }
+    }
+
+    /** Ends the process. Its connections are reset, and all its unsynced writes stay in the page cache. */
     public void crash() {
         if (run != null) {
             run.scheduler().stop();

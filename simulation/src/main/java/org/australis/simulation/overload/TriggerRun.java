@@ -63,7 +63,7 @@ final class TriggerRun {
             case COLD_START -> runWarmUp(nanos);
             case RESTART -> {
                 repeatedNanos = computeMeanCheckpointAgeNanos();
-                cluster.getNodes().forEach(SimulatedProcess::crash);
+                cluster.getNodes().forEach(SimulatedProcess::kill);
                 runWithCores(0, nanos - RESTART_WARM_UP_NANOS);
                 cluster.restartNodes();
                 runWarmUp(RESTART_WARM_UP_NANOS);

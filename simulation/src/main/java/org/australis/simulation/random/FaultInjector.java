@@ -75,7 +75,7 @@ final class FaultInjector {
         List<String> regions = new ArrayList<>(topology.listRegions());
         Collections.shuffle(regions, random);
         return switch (kind) {
-            case CRASH -> stopNodes(List.of(node), SimulatedProcess::crash);
+            case CRASH -> stopNodes(List.of(node), SimulatedProcess::kill);
             case POWER_LOSS -> stopNodes(List.of(node), SimulatedProcess::powerOff);
             case REGION_POWER_LOSS ->
                 stopNodes(
@@ -250,7 +250,7 @@ final class FaultInjector {
                     String name = RandomQueries.pickElement(nodeRandom, config.nodes())
                             .name();
                     scriptListener.accept("CRASH of " + name);
-                    return stopNodes(List.of(world.getProcess(name)), SimulatedProcess::crash);
+                    return stopNodes(List.of(world.getProcess(name)), SimulatedProcess::kill);
                 },
                 100 * Timestamps.MILLISECOND,
                 periodMillis * Timestamps.MILLISECOND);
