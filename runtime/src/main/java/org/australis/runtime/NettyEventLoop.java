@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
 /**
  * One thread that drives Netty and runs all protocol code. Netty's handlers only queue events. Each turn polls the
  * sockets, then runs the network events, the due timers, the tasks and a slice of computations. A turn with
- * none of these runs a slice of background tasks. Every phase is bounded, so none starves another. A task that throws
- * may have left any state half changed, so it is the last one.
+ * none of these runs a slice of background tasks. Every phase is bounded, so none starves another. Urgent timers
+ * run between any two tasks. A task that throws may have left any state half changed, so it is the last one.
  *
  * <p>The methods of {@link Scheduler} are for the loop's thread only. See journal/event-loop.md.
  */
@@ -68,7 +68,9 @@ final class NettyEventLoop implements Scheduler {
     private final OrderedTasks computations = new OrderedTasks();
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
     private final OrderedTasks timers = new OrderedTasks();
+    private final OrderedTasks urgentTimers = new OrderedTasks();
     private final OrderedTasks backgroundTasks = new OrderedTasks();
+
     private long lastBackgroundNanos;
     private boolean backgroundPaused;
     private long nextWakeUpNanos;
@@ -195,13 +197,15 @@ final class NettyEventLoop implements Scheduler {
 
     @Override
     public Timer scheduleRepeatedly(long periodNanos, Runnable task) {
+        return new RepeatingTimer(this::schedule, () -> computeNextDelay(periodNanos), task);
+    }
+
+    @Override
+    public Timer scheduleUrgently(long periodNanos, Runnable task) {
+        requireLoopThread();
         return new RepeatingTimer(
-                this,
-                () -> periodNanos % TIMER_GRID_NANOS != 0
-                        ? periodNanos
-                        : periodNanos
-                                + TIMER_GRID_NANOS / 2
-                                - (clock.monotonicNanos() + TIMER_GRID_NANOS / 2) % TIMER_GRID_NANOS,
+                (delayNanos, run) -> urgentTimers.add(clock.monotonicNanos() + delayNanos, run),
+                () -> computeNextDelay(periodNanos),
                 task);
     }
 
@@ -242,6 +246,14 @@ final class NettyEventLoop implements Scheduler {
             }
         });
         return result;
+    }
+
+    private long computeNextDelay(long periodNanos) {
+        return periodNanos % TIMER_GRID_NANOS != 0
+                ? periodNanos
+                : periodNanos
+                        + TIMER_GRID_NANOS / 2
+                        - (clock.monotonicNanos() + TIMER_GRID_NANOS / 2) % TIMER_GRID_NANOS;
     }
 
     private void requireLoopThread() {
@@ -286,7 +298,8 @@ final class NettyEventLoop implements Scheduler {
         if (offloadedCount.get() == 0 && clock.monotonicNanos() >= coalescingResumeNanos) {
             LockSupport.parkNanos(nextWakeUpNanos - clock.monotonicNanos());
         }
-        long waitNanos = Math.min(timers.getFirstKey() - clock.monotonicNanos(), MAX_WAIT_NANOS);
+        long waitNanos = Math.min(
+                Math.min(timers.getFirstKey(), urgentTimers.getFirstKey()) - clock.monotonicNanos(), MAX_WAIT_NANOS);
         if (waitNanos <= 0) {
             ioLoop.runNow();
         } else {
@@ -305,6 +318,8 @@ final class NettyEventLoop implements Scheduler {
                 && computations.isEmpty()
                 && timers.getFirstKey() > pollNanos;
         runNetworkEvents(pollNanos);
+
+        runUrgentTimers();
         // A timer runs only after a poll that followed its deadline, so a pause is not mistaken for a silent peer.
         while (timers.getFirstKey() < pollNanos) {
             runTask(timers.removeFirst());
@@ -376,11 +391,23 @@ final class NettyEventLoop implements Scheduler {
 
     private void runFlushes() {
         while (!flushes.isEmpty()) {
-            runTask(flushes.remove());
+            runGuarded(flushes.remove());
+        }
+    }
+
+    private void runUrgentTimers() {
+        if (urgentTimers.getFirstKey() <= clock.monotonicNanos()) {
+            runGuarded(urgentTimers.removeFirst());
+            runFlushes();
         }
     }
 
     private void runTask(Runnable task) {
+        runGuarded(task);
+        runUrgentTimers();
+    }
+
+    private void runGuarded(Runnable task) {
         if (failure != null) {
             return;
         }

@@ -50,6 +50,22 @@ class NettyEventLoopTest {
     }
 
     @Test
+    void runsAnUrgentTimerBetweenQueuedTasks() throws Exception {
+        CompletableFuture<List<String>> result = new CompletableFuture<>();
+        loop.post(() -> {
+            loop.scheduleUrgently(2 * Timestamps.MILLISECOND, () -> log.add("urgent"));
+            for (int index = 0; index < 3; index++) {
+                loop.execute(() -> {
+                    log.add("task");
+                    spin(3 * Timestamps.MILLISECOND);
+                });
+            }
+            loop.execute(() -> result.complete(List.copyOf(log)));
+        });
+        assertThat(result.get()).containsSubsequence("task", "urgent", "task", "urgent", "task", "urgent");
+    }
+
+    @Test
     void runsTimersByDeadlineAndSkipsCancelledOnes() throws Exception {
         long startNanos = clock.monotonicNanos();
         loop.post(() -> {

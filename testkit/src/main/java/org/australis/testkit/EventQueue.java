@@ -14,6 +14,7 @@ final class EventQueue {
         private final @Nullable SimulatedScheduler owner;
         private final boolean networkEvent;
         private @Nullable Runnable action;
+        private boolean urgent;
 
         private Event(
                 long time, long sequence, @Nullable SimulatedScheduler owner, boolean networkEvent, Runnable action) {
@@ -31,6 +32,14 @@ final class EventQueue {
 
         boolean isNetworkEvent() {
             return networkEvent;
+        }
+
+        void markUrgent() {
+            urgent = true;
+        }
+
+        boolean isUrgent() {
+            return urgent;
         }
 
         void run() {

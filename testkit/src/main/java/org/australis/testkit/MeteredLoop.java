@@ -42,6 +42,7 @@ final class MeteredLoop {
     private final Queue<Runnable> unpolledEvents = new ArrayDeque<>();
     private final Queue<Runnable> networkEvents = new ArrayDeque<>();
     private final Queue<Runnable> dueTimers = new ArrayDeque<>();
+    private final Queue<Runnable> dueUrgentTimers = new ArrayDeque<>();
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Queue<OrderedTask> computations = new PriorityQueue<>(OrderedTask.ORDER);
@@ -89,7 +90,7 @@ final class MeteredLoop {
 
     void addEvent(EventQueue.Event event) {
         if (!event.isNetworkEvent()) {
-            addTo(dueTimers, event::run);
+            addTo(event.isUrgent() ? dueUrgentTimers : dueTimers, event::run);
             return;
         }
         arrivalTimes.add(events.getTime());
@@ -241,6 +242,7 @@ final class MeteredLoop {
         }
         long pollTime = getTime();
         boolean hasForegroundWork = !(networkEvents.isEmpty()
+                && dueUrgentTimers.isEmpty()
                 && dueTimers.isEmpty()
                 && tasks.isEmpty()
                 && computations.isEmpty()
@@ -331,11 +333,15 @@ final class MeteredLoop {
 
     private void runWhile(Queue<? extends Runnable> queue, BooleanSupplier condition, Runnable continuation) {
         while (!isPaused && unsuppliedNanos < MAX_UNSUPPLIED_NANOS) {
-            if (queue.isEmpty() || !condition.getAsBoolean()) {
+            if (!dueUrgentTimers.isEmpty()) {
+                runTask(dueUrgentTimers.remove());
+                runFlushes();
+            } else if (queue.isEmpty() || !condition.getAsBoolean()) {
                 continuation.run();
                 return;
+            } else {
+                runTask(queue.remove());
             }
-            runTask(queue.remove());
         }
         if (isPaused) {
             pausedContinuation = () -> runWhile(queue, condition, continuation);

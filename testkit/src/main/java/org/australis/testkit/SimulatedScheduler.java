@@ -74,14 +74,28 @@ final class SimulatedScheduler implements Scheduler {
     }
 
     @Override
-    public Timer schedule(long delayNanos, Runnable task) {
+    public EventQueue.Event schedule(long delayNanos, Runnable task) {
         return events.add(Timestamps.add(Math.max(0, delayNanos), getClockLeadNanos()), this, false, task);
     }
 
     @Override
     public Timer scheduleRepeatedly(long periodNanos, Runnable task) {
-        return new RepeatingTimer(
-                this, () -> meteredLoop == null ? periodNanos : meteredLoop.alignPeriod(periodNanos), task);
+        return new RepeatingTimer(this::schedule, () -> alignPeriod(periodNanos), task);
+    }
+
+    @Override
+    public Timer scheduleUrgently(long periodNanos, Runnable task) {
+        return new RepeatingTimer(this::scheduleUrgentRun, () -> alignPeriod(periodNanos), task);
+    }
+
+    private Timer scheduleUrgentRun(long delayNanos, Runnable run) {
+        EventQueue.Event event = schedule(delayNanos, run);
+        event.markUrgent();
+        return event;
+    }
+
+    private long alignPeriod(long periodNanos) {
+        return meteredLoop == null ? periodNanos : meteredLoop.alignPeriod(periodNanos);
     }
 
     @Override

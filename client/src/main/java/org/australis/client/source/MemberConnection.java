@@ -83,8 +83,7 @@ final class MemberConnection {
 
     /** Returns whether the member's frames arrive. Neither late receipts nor a delay of this process count. */
     boolean isReachable() {
-        return liveSession.isOpen()
-                && liveSession.getSilenceNanos() - endpoint.scheduler().getNetworkLagNanos() < MAX_SILENCE_NANOS;
+        return liveSession.getSilenceNanos() < MAX_SILENCE_NANOS;
     }
 
     /** Sends a segment with its origin, or returns false for lack of credit. */

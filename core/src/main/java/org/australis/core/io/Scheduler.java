@@ -39,7 +39,15 @@ public interface Scheduler {
 
     /** Runs a task after each {@code periodNanos} until the timer is cancelled. Missed runs are not made up. */
     default Timer scheduleRepeatedly(long periodNanos, Runnable task) {
-        return new RepeatingTimer(this, () -> periodNanos, task);
+        return new RepeatingTimer(this::schedule, () -> periodNanos, task);
+    }
+
+    /**
+     * Like {@link #scheduleRepeatedly}, for heartbeats: a due run precedes all queued events, timers and tasks, and what it
+     * sends leaves at once. Only the running task delays it.
+     */
+    default Timer scheduleUrgently(long periodNanos, Runnable task) {
+        return scheduleRepeatedly(periodNanos, task);
     }
 
     /**

@@ -57,6 +57,9 @@ final class InboundConnection implements Transport.Handler {
             Principal principal = messenger.authenticatePeer(handshake, connection);
             handshakeTimer.cancel();
             link = new Link(messenger, connection, handshake.name(), principal, handshake.trafficClass(), null);
+            if (handshake.peerKind() == Handshake.PeerKind.RELAYED_NODE) {
+                link.markAcceptedThroughRelay();
+            }
             messenger.addLink(link);
         } catch (AustralisException exception) {
             LOGGER.warn("Refusing a connection: {}", exception.getMessage());

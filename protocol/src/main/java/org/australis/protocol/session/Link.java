@@ -24,27 +24,17 @@ final class Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
     private static final Service[] SERVICES = Service.values();
 
-    /** With ticks 50 ms apart, an idle connection gets a heartbeat at every second tick. */
-    private static final long LIVE_IDLE_NANOS = 60 * Timestamps.MILLISECOND;
-
-    private static final long DEFAULT_IDLE_NANOS = 675 * Timestamps.MILLISECOND;
-    /** Silence is counted in ticks, so that a pause of the local process counts as a single tick. */
-    private static final int SILENCE_TIMEOUT_TICKS = SessionMessenger.toTicks(3 * Timestamps.SECOND);
-    /** Four missed heartbeats of a LIVE connection. */
-    private static final long STALL_NANOS = 400 * Timestamps.MILLISECOND;
-
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
-
-    /** The round trip of a long relayed path. */
-    private static final long FIRST_FRAME_STALL_NANOS = 600 * Timestamps.MILLISECOND;
 
     private final SessionMessenger messenger;
     private final Transport.Connection connection;
     private final String peerName;
     private final Principal principal;
     private final @Nullable Dialer dialer;
-    private final long heartbeatIdleNanos;
-    private final boolean isControl;
+    private final TrafficClass trafficClass;
+    private final LinkTimeouts timeouts;
+    private final ObserverClock observerClock;
+    private final Peer peer;
     private final PeerClock peerClock = new PeerClock();
     private final FrameWriter writer;
     private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
@@ -52,12 +42,13 @@ final class Link {
     private final MemoryBudget.Reservation partialMessageBytes;
     private @Nullable WireWriter partialMessage;
     private long nextSessionId;
-    private long lastReceiveTime;
-    private int silentTickCount;
-    private int unacknowledgedTickCount;
+    private long lastReceiveNanos;
+    private long lastAcknowledgementNanos;
+    private long transitNanos;
     private boolean hasReceivedFrame;
     private boolean flushRequested;
     private boolean closed;
+    private boolean isAcceptedThroughRelay;
 
     /** Creates a link. {@code dialer} is null on the accepting side. */
     Link(
@@ -73,15 +64,26 @@ final class Link {
         this.principal = principal;
         this.dialer = dialer;
         partialMessageBytes = messenger.getClientMessageBudget().reserveBytes(0);
-        heartbeatIdleNanos = dialer == null && trafficClass.detectsStalls() ? LIVE_IDLE_NANOS : DEFAULT_IDLE_NANOS;
-        isControl = trafficClass == TrafficClass.CONTROL || trafficClass == TrafficClass.CONSENSUS;
+        this.trafficClass = trafficClass;
+        timeouts = messenger.getTimeouts();
+        observerClock = messenger.getObserverClock();
+        peer = messenger.getOrCreatePeer(peerName);
         writer = new FrameWriter(connection, messenger.getClock(), peerClock, messenger.getCreditBytes(), trafficClass);
         if (trafficClass == TrafficClass.BULK) {
             connection.deliverInBackground();
         } else if (trafficClass == TrafficClass.INGEST && principal.role() == Role.NODE) {
             connection.raiseReadLimit(messenger.getCreditBytes());
         }
-        lastReceiveTime = messenger.getClock().monotonicNanos();
+        lastReceiveNanos = observerClock.getEventNanos();
+        lastAcknowledgementNanos = lastReceiveNanos;
+    }
+
+    void markAcceptedThroughRelay() {
+        isAcceptedThroughRelay = true;
+    }
+
+    Peer getPeer() {
+        return peer;
     }
 
     String getPeerName() {
@@ -105,17 +107,25 @@ final class Link {
     }
 
     long getSilenceNanos() {
-        return messenger.getClock().monotonicNanos() - lastReceiveTime;
+        return Math.max(0, observerClock.getNanos() - lastReceiveNanos);
+    }
+
+    long getTransitNanos() {
+        return transitNanos;
+    }
+
+    long getFailureTimeoutNanos() {
+        return timeouts.getFailureTimeoutNanos(dialer != null && trafficClass.detectsStalls());
     }
 
     /** On the connecting side of a LIVE link, returns whether heartbeats or acknowledgements are overdue. */
     boolean isStalled() {
-        long roundTripNanos = peerClock.getRoundTripNanos();
+        long stallNanos = getFailureTimeoutNanos() + timeouts.getTickNanos();
         if (!hasReceivedFrame) {
-            return silentTickCount > SessionMessenger.toTicks(FIRST_FRAME_STALL_NANOS);
+            return getSilenceNanos() > 2 * getFailureTimeoutNanos();
         }
-        return silentTickCount > SessionMessenger.toTicks(STALL_NANOS)
-                || unacknowledgedTickCount > SessionMessenger.toTicks(STALL_NANOS + roundTripNanos);
+        return getSilenceNanos() > stallNanos
+                || observerClock.getNanos() - lastAcknowledgementNanos > stallNanos + peerClock.getRoundTripNanos();
     }
 
     void openSession(MultiplexedSession session) {
@@ -167,16 +177,18 @@ final class Link {
 
     /** Returns whether the link carries only requests, whose timeouts need no frequent ticks. */
     boolean isControl() {
-        return isControl;
+        return trafficClass == TrafficClass.CONTROL || trafficClass == TrafficClass.CONSENSUS;
     }
 
-    void tick(long now, int tickCount) {
-        silentTickCount += tickCount;
-        unacknowledgedTickCount = writer.hasBytesInFlight() ? unacknowledgedTickCount + tickCount : 0;
-        if (silentTickCount > SILENCE_TIMEOUT_TICKS && !connection.hasUndeliveredFrames()) {
+    void tick(long now) {
+        if (!writer.hasBytesInFlight()) {
+            lastAcknowledgementNanos = observerClock.getEventNanos();
+        }
+        if (getSilenceNanos() >= timeouts.base().sessionTimeoutNanos() && !connection.hasUndeliveredFrames()) {
             close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
-        } else if (now - writer.getLastSendTime() >= heartbeatIdleNanos) {
-            requestFlush();
+        } else if (now - writer.getLastSendTime()
+                >= timeouts.getHeartbeatIdleNanos(dialer == null && trafficClass.detectsStalls())) {
+            writer.sendFrame();
         }
     }
 
@@ -238,12 +250,19 @@ final class Link {
     }
 
     private void readHeader(WireReader reader) {
-        lastReceiveTime = messenger.getClock().monotonicNanos();
-        silentTickCount = 0;
-        peerClock.recordFrame(lastReceiveTime, reader.readLong(), reader.readLong());
+        long now = messenger.getClock().monotonicNanos();
+        long sendTime = reader.readLong();
+        peerClock.recordFrame(now, sendTime, reader.readLong());
+        long ageNanos = Math.max(0, now - peerClock.toLocalNanos(sendTime));
+        transitNanos = Math.max(0, ageNanos - messenger.getReadDelayNanos());
+        lastReceiveNanos = observerClock.getEventNanos();
+        // A relayed link may be one of several routes to the node, so its frames say nothing of the others.
+        if (!isRelayed() && !isAcceptedThroughRelay) {
+            peer.recordFrame(trafficClass == TrafficClass.BULK ? ageNanos : 0);
+        }
         int acknowledgedBytes = reader.readInt();
         if (acknowledgedBytes > 0) {
-            unacknowledgedTickCount = 0;
+            lastAcknowledgementNanos = lastReceiveNanos;
         }
         // The first frame is answered at once, so that both sides learn the round trip.
         if (writer.recordReceipt(acknowledgedBytes, reader.remaining()) || !hasReceivedFrame) {

@@ -17,6 +17,6 @@ public interface Messenger {
     /** Accepts sessions of a service. An accepted session is open when {@code acceptor} gets it. */
     void listen(Service service, Function<Session, SessionHandler> acceptor);
 
-    /** Returns whether a frame has arrived recently from a node on any connection. */
+    /** Returns whether a connection to a node exists and the failure detector reports the node as reachable. */
     boolean isResponsive(String nodeName);
 }

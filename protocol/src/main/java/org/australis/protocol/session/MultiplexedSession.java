@@ -73,14 +73,18 @@ final class MultiplexedSession implements Session {
 
     @Override
     public long getSilenceNanos() {
-        return link == null ? Long.MAX_VALUE : link.getSilenceNanos();
+        // A new link is not silent before the peer could have answered on it.
+        return link == null ? Long.MAX_VALUE : Math.min(link.getPeer().getSilenceNanos(), link.getSilenceNanos());
     }
 
     @Override
     public long getFrameAgeNanos() {
-        return link == null
-                ? Long.MAX_VALUE
-                : messenger.getClock().monotonicNanos() - toLocalNanos(peerClock.getLastPeerTime());
+        return link == null ? Long.MAX_VALUE : link.getSilenceNanos() + link.getTransitNanos();
+    }
+
+    @Override
+    public boolean isPeerReachable() {
+        return link != null && link.getPeer().isReachable();
     }
 
     @Override

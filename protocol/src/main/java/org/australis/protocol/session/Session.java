@@ -34,10 +34,20 @@ public interface Session {
      */
     boolean isWritable();
 
-    /** Returns the time since the last frame from the peer, or {@code Long.MAX_VALUE} if the session is not open. */
+    /**
+     * Returns the time since the last frame from the peer on any connection, or {@code Long.MAX_VALUE} if the session is not
+     * open. Time in which the local process was paused or behind in reading does not count, and a busy peer sends its
+     * heartbeats ahead of all queued work.
+     */
     long getSilenceNanos();
 
-    /** Returns {@link #getSilenceNanos} plus the transit time of the last frame. */
+    /** Returns whether the session is open and the peer's silence is below the failure timeout. */
+    boolean isPeerReachable();
+
+    /**
+     * Returns the silence of this session's own connection, measured like {@link #getSilenceNanos}, plus the transit time of
+     * its last frame. It grows on a slow or congested path, and not while the local loop is behind.
+     */
     long getFrameAgeNanos();
 
     /** Returns the smallest recent round trip of the connection, or 0 if none has been measured. */

@@ -13,7 +13,6 @@ import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
-import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.MemoryBudget;
 import org.australis.protocol.security.Authenticator;
@@ -22,13 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
 public final class SessionMessenger implements Messenger {
-    private static final long TICK_NANOS = 50 * Timestamps.MILLISECOND;
-
-    /** An endpoint that has only working CONTROL links runs this many ticks at once, so an idle node rarely wakes up. */
-    private static final int IDLE_TICKS_PER_RUN = 7;
-    /** Two of the slower heartbeat intervals. */
-    private static final long RESPONSIVE_NANOS = 1500 * Timestamps.MILLISECOND;
-
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
     private record DialerKey(
@@ -46,7 +38,9 @@ public final class SessionMessenger implements Messenger {
     private final Consumer<Throwable> failureListener;
     private final Map<Service, Function<Session, SessionHandler>> acceptors = new EnumMap<>(Service.class);
     private final Map<DialerKey, Dialer> dialers = new LinkedHashMap<>();
-    private final Map<String, List<Link>> linksByPeer = new LinkedHashMap<>();
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final LinkTimeouts timeouts;
+    private final ObserverClock observerClock;
     private final ArrayDeque<Link> linksToFlush = new ArrayDeque<>();
     private @Nullable WireWriter spareBuffer;
     private Scheduler.@Nullable Timer tickTimer;
@@ -68,8 +62,9 @@ public final class SessionMessenger implements Messenger {
         this.authenticator = authenticator;
         this.failureListener = failureListener;
         this.config = config;
-        relaySelector = new RelaySelector(
-                name, region, config, nodeName -> hasRecentFrame(nodeName, false), environment.random());
+        timeouts = new LinkTimeouts(environment.timeouts());
+        observerClock = new ObserverClock(environment.clock(), environment.scheduler());
+        relaySelector = new RelaySelector(name, region, config, this::isDirectlyReachable, environment.random());
     }
 
     /** Starts accepting connections from other processes, and relaying theirs. */
@@ -100,11 +95,25 @@ public final class SessionMessenger implements Messenger {
 
     @Override
     public boolean isResponsive(String nodeName) {
-        return isLocal(nodeName) || hasRecentFrame(nodeName, true);
+        Peer peer = peers.get(nodeName);
+        return isLocal(nodeName) || (peer != null && peer.isReachable());
     }
 
-    static int toTicks(long nanos) {
-        return (int) (nanos / TICK_NANOS);
+    LinkTimeouts getTimeouts() {
+        return timeouts;
+    }
+
+    /** Returns the part of the network lag that an idle loop, which polls once per tick, does not have. */
+    long getReadDelayNanos() {
+        return Math.max(0, getScheduler().getNetworkLagNanos() - timeouts.base().heartbeatIntervalNanos());
+    }
+
+    ObserverClock getObserverClock() {
+        return observerClock;
+    }
+
+    Peer getOrCreatePeer(String peerName) {
+        return peers.computeIfAbsent(peerName, _ -> new Peer(observerClock));
     }
 
     MemoryBudget getClientMessageBudget() {
@@ -160,17 +169,15 @@ public final class SessionMessenger implements Messenger {
     }
 
     void addLink(Link link) {
-        linksByPeer
-                .computeIfAbsent(link.getPeerName(), key -> new ArrayList<>())
-                .add(link);
+        link.getPeer().getLinks().add(link);
         scheduleTick();
     }
 
     void removeLink(Link link) {
-        linksByPeer.computeIfPresent(link.getPeerName(), (key, links) -> {
-            links.remove(link);
-            return links.isEmpty() ? null : links;
-        });
+        link.getPeer().getLinks().remove(link);
+        if (link.getPeer().getLinks().isEmpty()) {
+            peers.remove(link.getPeerName());
+        }
     }
 
     /** Returns an empty buffer. An encoder that sends another message gets a second one. */
@@ -200,15 +207,15 @@ public final class SessionMessenger implements Messenger {
                 key, _ -> new Dialer(this, key.nodeName(), key.trafficClass(), key.relayRegion()));
     }
 
-    private boolean hasRecentFrame(String nodeName, boolean includeRelayed) {
-        for (Link link : linksByPeer.getOrDefault(nodeName, List.of())) {
-            if (link.hasReceivedFrame()
-                    && link.getSilenceNanos() < RESPONSIVE_NANOS
-                    && (includeRelayed || !link.isRelayed())) {
-                return true;
-            }
-        }
-        return false;
+    private boolean isDirectlyReachable(String nodeName) {
+        Peer peer = peers.get(nodeName);
+        return peer != null && peer.isReachable() && peer.getLinks().stream().noneMatch(Link::isRelayed);
+    }
+
+    private List<Link> listLinks() {
+        List<Link> links = new ArrayList<>();
+        peers.values().forEach(peer -> links.addAll(peer.getLinks()));
+        return links;
     }
 
     private Transport.Handler acceptConnection(Transport.Connection connection) {
@@ -216,7 +223,7 @@ public final class SessionMessenger implements Messenger {
     }
 
     private void closeRevokedLinks() {
-        for (Link link : linksByPeer.values().stream().flatMap(List::stream).toList()) {
+        for (Link link : listLinks()) {
             if (authenticator.isRevoked(link.getPrincipal())) {
                 link.refusePeer(Authenticator.createInvalidTokenError());
             } else if (authenticator.isOwnNodeRemoved()) {
@@ -242,18 +249,22 @@ public final class SessionMessenger implements Messenger {
             if (tickTimer != null) {
                 tickTimer.cancel();
             }
-            tickTimer = count == 0 ? null : getScheduler().scheduleRepeatedly(count * TICK_NANOS, this::tick);
+            tickTimer =
+                    count == 0 ? null : getScheduler().scheduleUrgently(count * timeouts.getTickNanos(), this::tick);
+            advanceObserverClock();
         }
     }
 
+    private void advanceObserverClock() {
+        observerClock.tick((ticksPerRun + 1) * timeouts.getTickNanos());
+    }
+
     private void tick() {
-        int tickCount = ticksPerRun;
+        advanceObserverClock();
         long now = getClock().monotonicNanos();
-        List<Link> links = new ArrayList<>();
-        linksByPeer.values().forEach(links::addAll);
         boolean isIdle = true;
-        for (Link link : links) {
-            link.tick(now, tickCount);
+        for (Link link : listLinks()) {
+            link.tick(now);
             isIdle &= link.isControl();
         }
         for (Map.Entry<DialerKey, Dialer> entry : new ArrayList<>(dialers.entrySet())) {
@@ -261,10 +272,10 @@ public final class SessionMessenger implements Messenger {
                 dialers.remove(entry.getKey());
             }
         }
-        if (dialers.isEmpty() && linksByPeer.isEmpty()) {
+        if (dialers.isEmpty() && peers.isEmpty()) {
             setTicksPerRun(0);
         } else if (isIdle && dialers.values().stream().allMatch(Dialer::isSettled)) {
-            setTicksPerRun(IDLE_TICKS_PER_RUN);
+            setTicksPerRun(LinkTimeouts.IDLE_TICK_FACTOR);
         }
     }
 }

@@ -1,0 +1,45 @@
+package org.australis.protocol.session;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The failure detector for one node or client. Every frame from it is a heartbeat, on any link and by any path. It exists
+ * while a link to that peer does. Times are those of the {@link ObserverClock}.
+ */
+final class Peer {
+    private final ObserverClock clock;
+    private final List<Link> links = new ArrayList<>();
+    private long lastHeardNanos;
+
+    Peer(ObserverClock clock) {
+        this.clock = clock;
+        lastHeardNanos = clock.getEventNanos();
+    }
+
+    List<Link> getLinks() {
+        return links;
+    }
+
+    /** {@code ageNanos} is the time for which the frame has waited for spare capacity. */
+    void recordFrame(long ageNanos) {
+        lastHeardNanos = Math.max(lastHeardNanos, clock.getEventNanos() - ageNanos);
+    }
+
+    long getSilenceNanos() {
+        return Math.max(0, clock.getNanos() - lastHeardNanos);
+    }
+
+    /** Returns whether the peer has answered, and is silent for less than the shortest failure timeout of its links. */
+    boolean isReachable() {
+        long timeoutNanos = Long.MAX_VALUE;
+        long silenceNanos = getSilenceNanos();
+        for (Link link : links) {
+            if (link.hasReceivedFrame()) {
+                timeoutNanos = Math.min(timeoutNanos, link.getFailureTimeoutNanos());
+                silenceNanos = Math.min(silenceNanos, link.isRelayed() ? link.getSilenceNanos() : silenceNanos);
+            }
+        }
+        return timeoutNanos != Long.MAX_VALUE && silenceNanos < timeoutNanos;
+    }
+}
