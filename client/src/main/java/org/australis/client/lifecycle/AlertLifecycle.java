@@ -87,6 +87,11 @@ public final class AlertLifecycle {
         }
         WireReader start = reader.duplicate();
         BatchCodec.skip(reader);
+        // The stored rows are distinct, so each takes at least one bit.
+        long rowCount = start.duplicate().readVarLong();
+        if (rowCount > (long) Byte.SIZE * (start.remaining() - reader.remaining())) {
+            throw AustralisException.corrupt("the " + rowCount + " rows of the stored alerts are not distinct");
+        }
         return start;
     }
 
