@@ -123,7 +123,11 @@ final class MeteredLoop {
     /** Adds work to the running task. */
     void chargeWork(WorkKind kind, long unitCount) {
         addLoopTime(recordWork(kind, unitCount));
+        long previousNanos = taskNanos;
         taskNanos += kind.getUnitNanos() * unitCount;
+        if (previousNanos <= PHASE_NANOS && taskNanos > PHASE_NANOS) {
+            account.recordCallers();
+        }
     }
 
     /** Returns the CPU time of a step. The running task bears it, unless it passes the step to a worker. */

@@ -11,17 +11,19 @@ public final class WorkAccount {
      * A task of the event loop.
      *
      * @param cpuNanos its steps at their scaled cost, and its other work unscaled, since that scale stands for more tasks
-     * @param description lists its units of work
+     * @param description lists its units of work and, if a frame or a file call took it beyond 10 ms, the classes on the stack then
      */
     public record Task(long cpuNanos, String description) {
         public static final Task NONE = new Task(0, "");
     }
 
+    private static final int MAX_CALLER_COUNT = 8;
     private static final int KIND_COUNT = WorkKind.values().length;
 
     private final long[] unitCounts = new long[KIND_COUNT];
     private final long[] chargedNanos = new long[KIND_COUNT];
     private final long[] taskUnitCounts = new long[KIND_COUNT];
+    private String taskCallers = "";
     private long loopNanos;
     private Task longestTask = Task.NONE;
 
@@ -59,6 +61,20 @@ public final class WorkAccount {
 
     void beginTask() {
         Arrays.fill(taskUnitCounts, 0);
+        taskCallers = "";
+    }
+
+    /** Adds the classes on the stack to the description of the running task. */
+    void recordCallers() {
+        taskCallers = StackWalker.getInstance()
+                .walk(frames -> frames.map(StackWalker.StackFrame::getClassName)
+                        .takeWhile(name -> !name.equals(SimulatedWorld.class.getName()))
+                        .filter(name -> name.startsWith("org.australis.")
+                                && !name.startsWith(getClass().getPackageName()))
+                        .map(name -> name.replaceAll(".*\\.|\\$.*", ""))
+                        .distinct()
+                        .limit(MAX_CALLER_COUNT)
+                        .collect(Collectors.joining(" < ", " in ", "")));
     }
 
     void endTask(long cpuNanos) {
@@ -68,7 +84,7 @@ public final class WorkAccount {
                     Stream.of(WorkKind.values())
                             .filter(kind -> kind != WorkKind.TASK && taskUnitCounts[kind.ordinal()] > 0)
                             .map(kind -> kind.name().toLowerCase(Locale.ROOT) + " x" + taskUnitCounts[kind.ordinal()])
-                            .collect(Collectors.joining(", ")));
+                            .collect(Collectors.joining(", ", "", taskCallers)));
         }
     }
 }

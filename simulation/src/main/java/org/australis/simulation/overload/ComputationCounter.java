@@ -1,24 +1,29 @@
 package org.australis.simulation.overload;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.australis.protocol.admin.WorkMeter;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Row;
+import org.australis.testkit.SimulatedWorld;
 
 /** Counts how often each replica of a scan or fragment computes output for the middle of each tick. */
 final class ComputationCounter {
-    private static final int PURPOSE_COUNT = WorkMeter.Purpose.values().length;
-
     private record Replica(String node, String program) {}
 
-    /** The index is the tick times the number of purposes, plus the purpose's ordinal. */
-    private final Map<Replica, int[]> countsByReplica = new HashMap<>();
+    private record Computation(WorkMeter.Purpose purpose, int fromTick, int toTick, long eventTime) {}
 
+    private static final class History {
+        private final List<Computation> computations = new ArrayList<>();
+        private int[] countsByTick = new int[0];
+    }
+
+    private final Map<Replica, History> histories = new HashMap<>();
     private int maxCount;
     private String maxDescription = "";
 
@@ -26,46 +31,42 @@ final class ComputationCounter {
     void recordStep(String node, WorkMeter.Step step, long eventTime) {
         int fromTick = findFirstTick(step.outputFrom(), eventTime);
         int toTick = findFirstTick(step.outputTo(), eventTime);
-        int[] counts = countsByReplica.compute(
-                new Replica(node, step.program()),
-                (_, previous) -> previous == null
-                        ? new int[toTick * PURPOSE_COUNT]
-                        : previous.length < toTick * PURPOSE_COUNT
-                                ? Arrays.copyOf(previous, 2 * toTick * PURPOSE_COUNT)
-                                : previous);
+        History history = histories.computeIfAbsent(new Replica(node, step.program()), _ -> new History());
+        history.computations.add(new Computation(step.purpose(), fromTick, toTick, eventTime));
+        if (history.countsByTick.length < toTick) {
+            history.countsByTick = Arrays.copyOf(history.countsByTick, 2 * toTick);
+        }
         for (int tick = fromTick; tick < toTick; tick++) {
-            int offset = tick * PURPOSE_COUNT;
-            counts[offset + step.purpose().ordinal()]++;
-            int count = 0;
-            for (int index = offset; index < offset + PURPOSE_COUNT; index++) {
-                count += counts[index];
-            }
-            if (count > maxCount) {
-                maxCount = count;
-                maxDescription = step.program() + " on " + node + " at " + Row.formatTime(InputData.getTickStart(tick))
-                        + ": " + describePurposes(counts, offset);
+            if (++history.countsByTick[tick] > maxCount) {
+                maxCount++;
+                maxDescription = step.program() + " on " + node + " for " + Row.formatTime(InputData.getTickStart(tick))
+                        + ": " + describeComputations(history, tick);
             }
         }
     }
 
     /** A restarted node is a new replica. */
     void forgetReplicas() {
-        countsByReplica.clear();
+        histories.clear();
     }
 
     int getMaxCount() {
         return maxCount;
     }
 
-    /** Names the replica and the time that first reached {@link #getMaxCount}. */
+    /** Names the replica and the event time that first reached {@link #getMaxCount}, and when and why it was computed. */
     String describeMaximum() {
         return maxDescription;
     }
 
-    private static String describePurposes(int[] counts, int offset) {
-        return Stream.of(WorkMeter.Purpose.values())
-                .filter(purpose -> counts[offset + purpose.ordinal()] > 0)
-                .map(purpose -> purpose.name().toLowerCase(Locale.ROOT) + " x" + counts[offset + purpose.ordinal()])
+    private static String describeComputations(History history, int tick) {
+        return history.computations.stream()
+                .filter(computation -> computation.fromTick() <= tick && tick < computation.toTick())
+                .map(computation -> String.format(
+                        Locale.ROOT,
+                        "%s at %.2f",
+                        computation.purpose().name().toLowerCase(Locale.ROOT),
+                        (computation.eventTime() - SimulatedWorld.WALL_CLOCK_ORIGIN) / 1e9))
                 .collect(Collectors.joining(", "));
     }
 

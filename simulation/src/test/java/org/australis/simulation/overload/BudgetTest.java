@@ -64,7 +64,9 @@ class BudgetTest {
                 new WorkMeter.Step("program", false, Purpose.STABLE, Timestamps.BEGINNING, Timestamps.END, 1),
                 ORIGIN + SECOND);
         assertThat(counter.getMaxCount()).isEqualTo(4);
-        assertThat(counter.describeMaximum()).isEqualTo("program on a at 0.5: stable x1, tentative x1, revision x2");
+        assertThat(counter.describeMaximum())
+                .isEqualTo(
+                        "program on a for 0.5: tentative at 1.00, revision at 1.00, revision at 1.00, stable at 1.00");
     }
 
     @Test
