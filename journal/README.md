@@ -55,7 +55,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [operator-tuning](operator-tuning.md) | Tuning the operators |
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
 | [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
-| [overload-simulation](overload-simulation.md) | Virtual time for work, and the seeds that collapse |
+| [overload-simulation](overload-simulation.md) | Virtual time for work, the budgets as checks, and the seeds that collapse |
 | [overload-scenarios](overload-scenarios.md) | Injecting a stalled disk, a CPU limit and a hot key |
 | [partial-views](partial-views.md) | Replicas with different views |
 | [pauses-and-holes](pauses-and-holes.md) | The agent through a pause, and holes after a restore |

@@ -28,7 +28,7 @@ The load is about 80 rows a second. One scale for all costs would leave rows nea
 seed draws the share of rows in the CPU time (30 to 80%), and six steps of 4 s adjust both scales until the busiest host has the
 utilization. At 70% they came to x770 to x2,800 for rows and x1 to x7 for the rest. Each version of the code is calibrated by itself.
 
-## Results at 70%
+## Results of the first model, at 70%
 
 *Before* is the parent of "Confirm complete output instead of computing it again", with row counters added. *After* is "Split turn
 scheduling and output publishing off their owners". Times are in seconds. *None* means no recovery 60 s after the bound, with the lag of the
@@ -74,15 +74,65 @@ Confirmation removes the second computation of a commit stall. What remains ther
 recover late, the stages' tentative and revision lanes grow, while the stable lane gets the background's share: in seed 12 it processes a
 third of its healthy rows. Recomputed scans are at most 5% of the rows.
 
+## The second model
+
+The first model let code pass that never recovered on real processes from a pause or from too few cores. Its checks were also weaker than the
+design's budgets. [The manual](../docs/simulation.md#overload) defines the triggers and the measurements.
+
+| Change | Why |
+|---|---|
+| A third scale, for the fixed cost of a step: 30 to 60% of what rows leave | Steps took 1% of the CPU time, so revisions of a few rows were free. On real processes they had doubled the number of steps. |
+| Up to two queries of eight stages in alternating regions, partitioned stages, and round trips of 20 to 120 ms | No query had more than four stages for a revision to cascade through. |
+| The pool that recomputes scans has a bounded size and the real pacer | It started every job at once and never paused. |
+| A process's clock advances by the cost of its running task | It stood still, so no time slice of the product ever ended. |
+| Wake-ups are coalesced, and repeating timers share a grid, as on the real loop | An idle loop paid for wake-ups that a real one does not have, and saved them all under load. |
+| Steps of 32 rows instead of 8 | A stage's step could not exceed one tick, so a backlog had no economy at all. |
+| The backlog of a stalled disk is zero | The bound had allowed 50 to 70 s for work that can be done during the stall. |
+| The backlog is subtracted from the work | The ratios had divided by all input, which hid live work behind a cheap backlog. |
+
+Wrong guesses:
+
+- **Rows at 25 to 60% of the CPU time.** With the new cost of steps, a backlog in large steps then cost less than half of its healthy cost, and only 1 of 16 pauses
+  missed its bound. With 35 to 80%, about the first model's range, 6 of 16 did. The result is this sensitive to a share that has not been measured on real processes.
+- **A hot key in the data.** Five times the rows for one key overloaded nothing, since scans pre-aggregate, and the demand that it adds to a stage is not known
+  in advance. A weight on the cost of the rows has an exact backlog.
+- **Scaled costs in the length of a task.** 12 of 18 seeds exceeded 10 ms with a few hundred file calls. That scale stands for more queries, and so for more
+  tasks, not longer ones. Unscaled, it takes a thousand calls.
+- **JOL for the heap.** It follows a node's references into the simulated world and so into every other node. `HeapEstimator` stops there.
+
+A seed cost about 12 core-seconds, compilation included, in runs of 24 seeds on a saturated machine. The profile is flat, and the product's own messages and polls take most of it.
+Short tasks now share one job of the host, and a listener replaces the polling of counters after every task, which took 5%. Calibration takes at least 16 s of virtual time instead of 39.
+
+### Results
+
+Seeds 1 to 90, ten for each trigger, on the dataflow of 99a809e. The columns count the seeds that exceed a budget; heap growth was not yet measured.
+
+| Trigger | Failed | No recovery | Recovery time | CPU | WAN | Computations | Task |
+|---|---|---|---|---|---|---|---|
+| `AFFINITY` | 10 | 1 | 5 | 0 | 5 | 10 | 1 |
+| `BURST` | 8 | 0 | 2 | 0 | 0 | 8 | 0 |
+| `COLD_START` | 10 | 10 | 10 | 1 | 7 | 10 | 1 |
+| `DISK_STALL` | 6 | 0 | 0 | 0 | 6 | 1 | 0 |
+| `HOT_KEY` | 5 | 0 | 0 | 0 | 0 | 5 | 2 |
+| `PAUSE` | 9 | 0 | 2 | 0 | 1 | 9 | 0 |
+| `RESTART` | 9 | 1 | 3 | 0 | 2 | 9 | 0 |
+| `SLOW_CPU` | 9 | 0 | 5 | 0 | 5 | 9 | 0 |
+| `SPLIT` | 9 | 1 | 2 | 0 | 0 | 8 | 0 |
+| All | 75 | 13 | 29 | 1 | 26 | 69 | 4 |
+
+In 64 of the 69, revisions of a stage were most of the computations. The model is still milder than real processes, on which no run recovered from a pause: here 1 of 16
+further pauses did not.
+
 ## Limits
 
-- The CPU ratio never exceeded 1.3, even in a collapse, and is the weakest check. A saturated host cannot exceed 1 / utilization, and
-  a busy loop saves wake-ups. The ratios include replay, and divide by all input, processed or not.
-- Most bytes are headers at this load, so the WAN ratio overstates the labels of tentative output and understates repeated rows.
-- Sizes in `Capacities` are scaled with the load, but other byte thresholds are not and may never be reached.
-- Clients, SQL planning and garbage collection cost nothing, and wake-ups are not coalesced. A step goes to a worker by its exact cost
-  instead of an estimate. All rows cost the same, so there is no hot key.
-- Calibration ends within 5 points of the target. The bound uses the lower of the two, and omits the term for bandwidth.
+- The CPU ratio is the weakest check. A saturated host cannot exceed 1 / utilization, and a busy loop saves wake-ups.
+- Most bytes are headers at this load, so the WAN ratio overstates the labels of tentative output and understates repeated rows. No link is ever full, so the bound omits the term for bandwidth.
+- Sizes in `Capacities` are scaled with the load, but other byte thresholds are not and may never be reached. So heap growth is compared with one limit, and not shown to level off.
+  It omits what only a queued task or a future's callback refers to.
+- Clients, SQL planning, garbage collection, context switches and the decoding of a backlog cost nothing. A step goes to a worker by its exact cost instead of an estimate.
+  One simulated step stands for many real ones, so more steps go to workers than on real processes.
+- The speeds of a cold start are estimates.
+- Two parts of the design's table are not checked: that the loop does no operator work, which [short steps](worker-steps.md) do by choice, and that messages and timers do not follow the number of queries.
+- Calibration ends within 3 points of the target, or after five measurements. The bound uses the measured load.
 
-Without the model, 300 random seeds have the same trace hash as before. `CostModelTest` tests the model.
-`OverloadSimulationTest` runs seed 3, which misses its bound in the code before.
+`CostModelTest` tests the model, and `BudgetTest`, `HeapEstimatorTest` and `ManagementProbeTest` the measurements. `OverloadSimulationTest` runs fixed seeds.
