@@ -116,8 +116,8 @@ public final class OverloadSimulation implements SeededSimulation {
         }
         OverloadResult result = new OverloadResult(calibration.utilization(), measurements);
         summary += ", " + result;
-        // Live work has priority, so stable output may stand still for as long as the demand exceeds the capacity.
-        cluster.verifyRecord(isSaturated() ? Severity.LONG_STALL : Severity.LATENESS);
+        // Live work has priority, so stable output may stand still while few cores or none are spare.
+        cluster.verifyRecord(utilizationPercent > MAX_BUDGETED_PERCENT ? Severity.LONG_STALL : Severity.LATENESS);
         return result;
     }
 
