@@ -60,6 +60,20 @@ class BlockerTest {
         assertThat(listBlockers()).extracting(Blocker::cause).containsOnly(Blocker.Cause.DISK);
     }
 
+    @Test
+    void namesSlowSyncs() {
+        simulation
+                .getCluster()
+                .getConfig()
+                .nodes()
+                .forEach(node -> getNode(simulation, node.name()).getDisk().hangSyncs());
+        simulation.runFor(8 * SECOND);
+        assertThat(listBlockers()).isNotEmpty().allSatisfy(blocker -> {
+            assertThat(blocker.cause()).isEqualTo(Blocker.Cause.DISK);
+            assertThat(blocker.detail()).startsWith("a sync takes");
+        });
+    }
+
     private List<Blocker> listBlockers() {
         SimulatedCluster cluster = simulation.getCluster();
         return cluster.await(cluster.getAdmin().getStatus(EVENTS.name()))

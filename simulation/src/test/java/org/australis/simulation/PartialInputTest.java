@@ -9,9 +9,9 @@ import static org.australis.simulation.ScriptedCluster.HOPPING_WINDOWS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.australis.core.time.Span;
-import org.australis.protocol.admin.ClusterStatus;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedNetwork;
@@ -64,10 +64,15 @@ class PartialInputTest {
         script.world.runFor(10 * SECOND);
         assertThat(reader.getStableRows()).isEmpty();
         script.cluster.executeSql("ALTER STREAM '2' INTO readings PAUSE");
-        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("")).streams())
-                .flatMap(ClusterStatus.StreamStatus::abandonedSpans)
-                .containsExactly(new Span(BEGINNING, 600 * SECOND));
+        Supplier<List<Span>> abandonedSpans =
+                () -> script.cluster.await(script.cluster.getAdmin().getStatus("")).streams().stream()
+                        .flatMap(stream -> stream.abandonedSpans().stream())
+                        .toList();
+        Span hole = new Span(BEGINNING, 600 * SECOND);
+        // The statement fills the hole, and the primary's next poll fills the pause.
+        assertThat(abandonedSpans.get()).startsWith(hole);
         script.waitUntilStable(reader, 620);
+        assertThat(abandonedSpans.get()).containsExactly(hole, new Span(610 * SECOND, 620 * SECOND));
         assertThatThrownBy(() -> script.commitSegment(2, 0, 600, new Reading(5, 0)))
                 .hasMessageContaining("abandoned");
         assertThat(reader.formatStableValues()).containsExactly("[1]", "[2]");

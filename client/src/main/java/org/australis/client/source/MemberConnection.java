@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
-import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.session.Service;
@@ -18,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A source's two sessions with one member: LIVE for fresh segments and announcements, and INGEST while it has backlog. */
 final class MemberConnection {
-    /** A member sends a frame at least every 100 ms. */
-    private static final long MAX_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
-
-    private static final long HEARTBEAT_PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
 
     /** A larger segment is bulk input, which reaches the backups only through the log. */
     private static final int MAX_COPIED_BYTES = 1 << 20;
@@ -83,7 +78,7 @@ final class MemberConnection {
 
     /** Returns whether the member's frames arrive. Neither late receipts nor a delay of this process count. */
     boolean isReachable() {
-        return liveSession.getSilenceNanos() < MAX_SILENCE_NANOS;
+        return liveSession.getSilenceNanos() < MemberMessage.computeSilenceLimit(endpoint.timeouts());
     }
 
     /** Sends a segment with its origin, or returns false for lack of credit. */
@@ -137,7 +132,8 @@ final class MemberConnection {
     /** Sends a heartbeat if one is due. {@code streams} only ever grows. */
     void sendHeartbeat(List<String> streams, boolean waiting) {
         if (liveSession.isOpen() && endpoint.monotonicNanos() >= nextHeartbeatNanos) {
-            nextHeartbeatNanos = endpoint.monotonicNanos() + HEARTBEAT_PERIOD_NANOS;
+            nextHeartbeatNanos =
+                    endpoint.monotonicNanos() + 2 * endpoint.timeouts().heartbeatIntervalNanos();
             liveSession.send(new SourceMessage.Heartbeat(
                     streams.subList(declaredStreamCount, streams.size()),
                     waiting,

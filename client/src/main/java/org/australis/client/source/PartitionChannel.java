@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * is sent because a receipt or a commit is late. See journal/live-copies.md.
  */
 final class PartitionChannel implements MemberConnection.Listener {
-    private static final long RESEND_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
     private static final long LONG_OUTAGE_NANOS = 10 * Timestamps.SECOND;
     /** After a long outage the queries need this long to catch up with live input. See journal/overload-recovery.md. */
     private static final long BACKLOG_DELAY_NANOS = 3 * Timestamps.SECOND;
@@ -52,7 +51,7 @@ final class PartitionChannel implements MemberConnection.Listener {
     private final Set<PendingSegment> deferredSegments = new LinkedHashSet<>();
     /**
      * The segments that wait for a paused stream. A pause may last for days, so one of them is resent per
-     * {@link #RESEND_DELAY_NANOS}, and two more for each segment that the primary logs.
+     * retry interval, and two more for each segment that the primary logs.
      */
     private final SequencedSet<PendingSegment> pausedSegments = new LinkedHashSet<>();
 
@@ -105,14 +104,14 @@ final class PartitionChannel implements MemberConnection.Listener {
         commitTracker.removeSegment(segment);
     }
 
-    /** Runs the timeouts. Call it about every 50 ms. */
+    /** Runs the timeouts. Call it twice per heartbeat interval. */
     void poll() {
         if (endpoint.monotonicNanos() >= resendNanos) {
             deferredSegments.forEach(this::enqueue);
             deferredSegments.clear();
         }
         if (endpoint.monotonicNanos() >= pausedResendNanos) {
-            pausedResendNanos = endpoint.monotonicNanos() + RESEND_DELAY_NANOS;
+            pausedResendNanos = endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
             requeuePausedSegments(1);
         }
         sendSegments();
@@ -193,7 +192,9 @@ final class PartitionChannel implements MemberConnection.Listener {
             pausedSegments.add(segment);
             segment.reportPause(receipt.details().pausedStream());
         } else {
-            resendNanos = deferredSegments.isEmpty() ? endpoint.monotonicNanos() + RESEND_DELAY_NANOS : resendNanos;
+            resendNanos = deferredSegments.isEmpty()
+                    ? endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos()
+                    : resendNanos;
             deferredSegments.add(segment);
         }
     }

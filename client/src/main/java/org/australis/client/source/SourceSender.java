@@ -34,10 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class SourceSender {
     private static final Logger LOG = LoggerFactory.getLogger(SourceSender.class);
     private static final String SPOOL_ROOT = "spool";
-    private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
-    private static final long DESCRIBE_PERIOD_NANOS = 250 * Timestamps.MILLISECOND;
-    /** Without a primary for this long, the members that the sender knows may all have been replaced. */
-    private static final long MEMBER_REFRESH_NANOS = 3 * Timestamps.SECOND;
     /** A stream may be created just after its first segment, so an unknown one is refused only after this. */
     private static final long UNKNOWN_STREAM_NANOS = 2 * Timestamps.SECOND;
 
@@ -61,7 +57,9 @@ public final class SourceSender {
     private long unacknowledgedBytes;
     private long nextSegmentId = 1;
     private long nextDescribeNanos;
+    /** Without a primary until then, the members that the sender knows may all have been replaced. */
     private long nextMemberRefreshNanos;
+
     private int pendingDescriptionCount;
     private boolean closed;
 
@@ -95,7 +93,8 @@ public final class SourceSender {
                         SPOOL_ROOT + "/"
                                 + Long.toHexString(
                                         endpoint.environment().random().nextLong()));
-        pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+        pollTimer =
+                endpoint.scheduler().scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos() / 2, this::poll);
         if (journal != null) {
             journal.getSegmentSpool().listWrittenEntries().forEach(entry -> routeSegment(addSegment(entry, true)));
         }
@@ -236,7 +235,7 @@ public final class SourceSender {
         long now = endpoint.monotonicNanos();
         List.copyOf(channelsByRegion.values()).forEach(PartitionChannel::poll);
         if (channelsByRegion.values().stream().allMatch(PartitionChannel::hasReachablePrimary)) {
-            nextMemberRefreshNanos = now + MEMBER_REFRESH_NANOS;
+            nextMemberRefreshNanos = now + endpoint.timeouts().sessionTimeoutNanos();
         }
         if (pendingDescriptionCount < MAX_PENDING_DESCRIPTION_COUNT
                 && now >= (unroutedSegments.isEmpty() ? nextMemberRefreshNanos : nextDescribeNanos)) {
@@ -259,8 +258,8 @@ public final class SourceSender {
     }
 
     private void postponeDescription() {
-        nextDescribeNanos = endpoint.monotonicNanos() + DESCRIBE_PERIOD_NANOS;
-        nextMemberRefreshNanos = endpoint.monotonicNanos() + MEMBER_REFRESH_NANOS;
+        nextDescribeNanos = endpoint.monotonicNanos() + endpoint.timeouts().retryIntervalNanos();
+        nextMemberRefreshNanos = endpoint.monotonicNanos() + endpoint.timeouts().sessionTimeoutNanos();
     }
 
     private void finishDescription(long startNanos, @Nullable AustralisException error, boolean mayBeStale) {

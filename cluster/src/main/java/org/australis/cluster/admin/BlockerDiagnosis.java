@@ -76,6 +76,7 @@ final class BlockerDiagnosis {
                 blockers.addAll(sourceBlockers);
             } else if (input.cause() != MissingInput.Cause.PAUSED) {
                 blockers.add(producerBlocker
+                        .or(() -> diagnoseSyncs(input, query))
                         .or(() -> diagnoseNodes(input, listReplicas(query, _ -> true)))
                         .or(() -> HoleDiagnosis.findBlocker(input, streamsByPartition))
                         .orElseGet(() -> createDefaultBlocker(input)));
@@ -117,6 +118,19 @@ final class BlockerDiagnosis {
                                 ? "no source is connected; the source or its uplink is down"
                                 : "the source is connected, but its boundary is behind"))
                 .toList();
+    }
+
+    /** A sync that takes a quarter of {@code max_delay} is about as long as the scan waits for a commit. */
+    private Optional<Blocker> diagnoseSyncs(MissingInput input, QueryEntry query) {
+        return streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of()).stream()
+                .map(StreamStatus::syncNanos)
+                .filter(syncNanos ->
+                        input.cause() == MissingInput.Cause.UNCOMMITTED && syncNanos > query.maxDelayNanos() / 4)
+                .findFirst()
+                .map(syncNanos -> new Blocker(
+                        input,
+                        Cause.DISK,
+                        "a sync takes " + syncNanos / Timestamps.MILLISECOND + " ms on an ingest member"));
     }
 
     private Optional<Blocker> diagnoseNodes(MissingInput input, List<String> nodeNames) {

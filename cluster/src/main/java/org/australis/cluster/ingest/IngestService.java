@@ -27,7 +27,6 @@ import org.australis.cluster.security.SiteAuthorizer;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Scheduler;
 import org.australis.core.schema.TableDefinition;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.rpc.Rpc;
 import org.australis.protocol.session.Service;
@@ -38,7 +37,6 @@ import org.slf4j.LoggerFactory;
 /** The ingest members of one node. It opens and deletes copies as the replica sets change, and routes requests to them. */
 public final class IngestService implements LocalPartitions {
     private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
-    private static final long POLL_PERIOD_NANOS = 100 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
     private final Catalog catalog;
@@ -176,7 +174,8 @@ public final class IngestService implements LocalPartitions {
             return;
         }
         if (pollTimer == null) {
-            pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::pollPartitions);
+            pollTimer = endpoint.scheduler()
+                    .scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::pollPartitions);
         }
     }
 

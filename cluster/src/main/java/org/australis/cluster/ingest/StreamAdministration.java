@@ -97,6 +97,7 @@ public final class StreamAdministration {
                                     List.of(),
                                     0,
                                     false,
+                                    0,
                                     endpoint.environment().clock().wallNanos(),
                                     Timestamps.BEGINNING)))
                     .toList();

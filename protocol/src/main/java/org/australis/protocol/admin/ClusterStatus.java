@@ -53,6 +53,7 @@ public record ClusterStatus(
      * @param abandonedSpans the spans of pauses, and the holes that a pause or close has filled
      * @param laterSpans the committed spans after {@code committedFrontier}, each of which follows a hole
      * @param holeIdleNanos for how long the member has received nothing for the first hole; 0 without a hole
+     * @param syncNanos how long a sync takes on the slowest disk of its ingest members
      * @param clockTime the wall clock of its ingest members
      * @param refusedTime the time of its last segment if that exceeded {@code max_clock_skew}, or else BEGINNING
      */
@@ -68,6 +69,7 @@ public record ClusterStatus(
             List<Span> laterSpans,
             long holeIdleNanos,
             boolean sourceConnected,
+            long syncNanos,
             long clockTime,
             long refusedTime) {
         /** Returns the end of the last committed span. */

@@ -19,4 +19,7 @@ public interface Messenger {
 
     /** Returns whether a connection to a node exists and the failure detector reports the node as reachable. */
     boolean isResponsive(String nodeName);
+
+    /** Reads the failure detector's clock, which stands still while this process is paused or behind in reading. */
+    long getObserverNanos();
 }

@@ -99,6 +99,11 @@ public final class SessionMessenger implements Messenger {
         return isLocal(nodeName) || (peer != null && peer.isReachable());
     }
 
+    @Override
+    public long getObserverNanos() {
+        return observerClock.getNanos();
+    }
+
     LinkTimeouts getTimeouts() {
         return timeouts;
     }

@@ -3,6 +3,7 @@ package org.australis.protocol.source;
 import java.util.BitSet;
 import java.util.List;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Timeouts;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,14 @@ public sealed interface MemberMessage {
         RECEIPT,
         COMMIT,
         CREDIT
+    }
+
+    /**
+     * Returns the silence of a primary after which a remote member gets live segments from their source: two lost
+     * heartbeats. It is below the failure timeout, so that the member is current when consumers turn to it.
+     */
+    static long computeSilenceLimit(Timeouts timeouts) {
+        return timeouts.heartbeatIntervalNanos() * 5 / 2;
     }
 
     void write(WireWriter writer);

@@ -11,6 +11,7 @@ import io.microraft.model.persistence.RaftEndpointPersistentState;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,6 +24,8 @@ import org.australis.core.storage.FileFormats;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A voter's identity, vote, snapshot and log. MicroRaft expects a flush to block, but a sync is asynchronous here. So no
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DurableRaftStore implements RaftStore {
     static final String DIRECTORY = "catalog/raft";
+    private static final Logger LOG = LoggerFactory.getLogger(DurableRaftStore.class);
 
     private static final FileFormat FORMAT = FileFormats.RAFT_LOG;
 
@@ -62,7 +66,12 @@ final class DurableRaftStore implements RaftStore {
         List<byte[]> records = log.recover();
         records.forEach(record -> replayRecord(new WireReader(record)));
         if (records.isEmpty() && describeDamage().isEmpty()) {
-            writeBase();
+            try {
+                writeBase();
+            } catch (UncheckedIOException exception) {
+                // The identity matters only in a group, and setFounders writes it first.
+                LOG.warn("voter {} cannot write its state: {}", id, exception.getMessage());
+            }
         }
     }
 

@@ -8,8 +8,6 @@ import org.australis.protocol.session.Session;
 
 /** The role that follows a primary, for one round. */
 final class Backup {
-    /** A member that lacks rows above the consumer floor copies them for at most this long before it counts. */
-    private static final long MAX_INSTALL_DELAY_NANOS = 400 * Timestamps.MILLISECOND;
 
     private final Replica replica;
     private final PeerGroup peers;
@@ -54,7 +52,9 @@ final class Backup {
     void handleInstall(PeerMessage.Install install) {
         following = false;
         store.installState(install.state());
-        installDeadlineNanos = replica.endpoint.monotonicNanos() + MAX_INSTALL_DELAY_NANOS;
+        // A member that lacks rows above the consumer floor copies them for at most this long before it counts.
+        installDeadlineNanos =
+                replica.endpoint.monotonicNanos() + replica.endpoint.timeouts().failureTimeoutNanos();
         flushAndFollow();
     }
 

@@ -10,10 +10,9 @@ import org.australis.core.io.Storage;
 /** Tests the disk of a node before it joins a replica set, by syncing an empty file. At most one sync is pending. */
 public final class DiskProbe {
     private static final String PATH = "ingest-disk-probe";
-    /** Leaves the other half of the probe's timeout to the network. */
-    private static final long TIMEOUT_NANOS = Probes.TIMEOUT_NANOS / 2;
 
     private final Environment environment;
+    private final MemberTimeouts timeouts;
     private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
     private boolean syncing;
     private long syncStartNanos;
@@ -21,6 +20,7 @@ public final class DiskProbe {
 
     public DiskProbe(Environment environment) {
         this.environment = environment;
+        timeouts = new MemberTimeouts(environment.timeouts());
     }
 
     /**
@@ -38,9 +38,10 @@ public final class DiskProbe {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
         waiters.removeIf(CompletableFuture::isDone);
         waiters.add(result);
-        environment.scheduler().schedule(TIMEOUT_NANOS, () -> {
+        // The other half of the probe's timeout is for the network.
+        environment.scheduler().schedule(timeouts.getProbeNanos() / 2, () -> {
             result.complete(
-                    getPendingNanos() <= SyncMonitor.LAG_FACTOR * Math.min(lastSyncNanos, SyncMonitor.STALL_NANOS));
+                    getPendingNanos() <= SyncMonitor.LAG_FACTOR * Math.min(lastSyncNanos, timeouts.getStallNanos()));
         });
         return result;
     }

@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
@@ -19,21 +18,25 @@ import org.slf4j.LoggerFactory;
 /** Decides whether a copy that has no primary takes over. Within an epoch this needs no catalog. */
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
-    private static final long RETRY_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
-    private static final long EVICTED_RETRY_DELAY_NANOS = 3 * Timestamps.SECOND;
     private static final int HOME_WITNESS_COUNT = 4;
 
     private final Replica replica;
     private final SetChanger setChanger;
     private final String self;
-    private final RecoveryDelay recoveryDelay = new RecoveryDelay();
+    private final PeerGroup peers;
+    private final RecoveryDelay recoveryDelay;
     /** Identifies the attempt in progress, so that the responses of a cancelled one are ignored. */
     private long attemptNumber;
 
     private boolean running;
     private long nextAttemptNanos;
+    /** Doubles while a connected member answers too late, since no retry with the same timeout would succeed. */
+    private long probeTimeoutNanos;
 
-    Election(Replica replica, SetChanger setChanger) {
+    Election(Replica replica, PeerGroup peers, SetChanger setChanger) {
+        this.peers = peers;
+        recoveryDelay = new RecoveryDelay(replica.timeouts);
+        probeTimeoutNanos = replica.timeouts.getProbeNanos();
         this.replica = replica;
         this.setChanger = setChanger;
         self = replica.endpoint.name();
@@ -47,8 +50,9 @@ final class Election {
     }
 
     void recordPrimaryContact() {
-        postpone(RETRY_DELAY_NANOS);
+        postpone(replica.timeouts.getRetryNanos());
         recoveryDelay.reset();
+        probeTimeoutNanos = replica.timeouts.getProbeNanos();
     }
 
     /** Starts an attempt if one is due. */
@@ -71,18 +75,32 @@ final class Election {
         long number = attemptNumber;
         List<String> others = nodes.stream().filter(node -> !node.equals(self)).toList();
         Futures.addCallbacks(
-                replica.probeNodes(others, promise),
+                replica.probeNodes(others, promise, probeTimeoutNanos),
                 statuses -> {
                     if (number == attemptNumber) {
-                        postpone(replica.isMember() ? RETRY_DELAY_NANOS : EVICTED_RETRY_DELAY_NANOS);
+                        postpone(
+                                replica.isMember()
+                                        ? replica.timeouts.getRetryNanos()
+                                        : replica.timeouts.base().sessionTimeoutNanos());
                         statuses.put(self, replica.createStatus(false));
-                        callback.accept(statuses);
+                        boolean isAnswerLate = others.stream()
+                                .anyMatch(node -> !statuses.containsKey(node) && peers.isConnected(node));
+                        long maxTimeoutNanos = replica.timeouts.getRepairNanos();
+                        // A late member may be the primary. A late promise counts as a refusal, which is safe.
+                        boolean isRetried =
+                                isAnswerLate && promise.equals(Term.NONE) && probeTimeoutNanos < maxTimeoutNanos;
+                        if (isAnswerLate) {
+                            probeTimeoutNanos = Math.min(2 * probeTimeoutNanos, maxTimeoutNanos);
+                        }
+                        if (!isRetried) {
+                            callback.accept(statuses);
+                        }
                     }
                 },
                 error -> {
                     LOG.error(
                             "Cannot probe the holders of {}", replica.getEntry().id(), error);
-                    postpone(RETRY_DELAY_NANOS);
+                    postpone(replica.timeouts.getRetryNanos());
                 });
     }
 

@@ -9,7 +9,6 @@ import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.io.BootMemory;
 import org.australis.core.io.Environment;
-import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.protocol.admin.Futures;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EpochGuard {
     private static final int FORMAT_VERSION = 1;
-    private static final long RETRY_DELAY_NANOS = 100 * Timestamps.MILLISECOND;
 
     /** The content of the boot memory. */
     record KnownEpochs(int version, Map<String, Long> epochsByPartition) {}
@@ -51,7 +49,9 @@ public final class EpochGuard {
         Futures.addCallbacks(
                 catalog.submit(Transaction.create()),
                 _ -> adoptEpochs(catalog.getSnapshot()),
-                _ -> environment.scheduler().schedule(RETRY_DELAY_NANOS, this::fetchEpochs));
+                _ -> environment
+                        .scheduler()
+                        .schedule(environment.timeouts().heartbeatIntervalNanos(), this::fetchEpochs));
     }
 
     /** Returns whether no process of this node can have known a later epoch than that of {@code entry}. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.australis.core.config.ClusterConfig;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.source.Term;
 
@@ -13,8 +12,6 @@ import org.australis.protocol.source.Term;
  * its members, so a copy that has learned the epoch of every node has missed none.
  */
 final class EpochSurvey {
-    /** The catalog usually answers within this delay, and then no node is probed. */
-    private static final long START_DELAY_NANOS = 400 * Timestamps.MILLISECOND;
 
     private static final int MAX_CONCURRENT_PROBES = 8;
 
@@ -27,7 +24,9 @@ final class EpochSurvey {
 
     EpochSurvey(Replica replica) {
         this.replica = replica;
-        startNanos = replica.endpoint.monotonicNanos() + START_DELAY_NANOS;
+        // The catalog usually answers within this delay, and then no node is probed.
+        startNanos =
+                replica.endpoint.monotonicNanos() + replica.endpoint.timeouts().failureTimeoutNanos();
         ClusterConfig config = replica.endpoint.config();
         remainingNodes = new ArrayList<>(Stream.concat(
                         config.catalogVoters().stream(), config.nodes().stream().map(ClusterConfig.Node::name))

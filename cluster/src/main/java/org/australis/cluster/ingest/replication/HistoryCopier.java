@@ -19,8 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Fills the gap below the contiguous part of the log from other holders, newest chunk first. */
 final class HistoryCopier implements PeerSession.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
-    private static final long TIMEOUT_NANOS = 2 * Timestamps.SECOND;
-    private static final long RETRY_DELAY_NANOS = 500 * Timestamps.MILLISECOND;
 
     private final Replica replica;
     private final EntryLog log;
@@ -63,7 +61,7 @@ final class HistoryCopier implements PeerSession.Handler {
         }
         if (isComplete() || !replica.isMember() || replica.getDiskSpace() != DiskSpace.AMPLE) {
             disconnect();
-        } else if (replica.endpoint.monotonicNanos() >= deadlineNanos) {
+        } else if (replica.getObserverNanos() >= deadlineNanos) {
             connectToNextHolder();
         }
     }
@@ -94,7 +92,7 @@ final class HistoryCopier implements PeerSession.Handler {
     }
 
     private void handleMessage(PeerMessage message) {
-        deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
+        deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
         if (message instanceof PeerMessage.HistoryStart start) {
             chunk = Chunk.create(replica.endpoint.storage(), temporaryPath, start.firstIndex(), start.priorRowsEnd());
         } else if (message instanceof PeerMessage.HistoryEntry entry && chunk != null) {
@@ -108,8 +106,8 @@ final class HistoryCopier implements PeerSession.Handler {
                 exhaustedIndex = endIndex;
             }
             disconnect();
-            deadlineNanos = replica.endpoint.monotonicNanos()
-                    + (triedHolders.containsAll(listHolders()) ? RETRY_DELAY_NANOS : 0);
+            deadlineNanos = replica.getObserverNanos()
+                    + (triedHolders.containsAll(listHolders()) ? replica.timeouts.getProbeNanos() : 0);
         }
     }
 
@@ -138,7 +136,7 @@ final class HistoryCopier implements PeerSession.Handler {
             triedHolders.clear();
         }
         holder = holders.stream().filter(triedHolders::add).findFirst().orElseThrow();
-        deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
+        deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
         session = new PeerSession(replica, holder, TrafficClass.BULK, this);
     }
 
@@ -167,7 +165,7 @@ final class HistoryCopier implements PeerSession.Handler {
 
     private void finishChunk() {
         storing = false;
-        deadlineNanos = replica.endpoint.monotonicNanos() + TIMEOUT_NANOS;
+        deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
         if (closed) {
             return;
         }

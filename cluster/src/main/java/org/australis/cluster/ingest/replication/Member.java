@@ -13,9 +13,9 @@ import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.session.Session;
+import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,11 +24,6 @@ import org.slf4j.LoggerFactory;
 /** One node's part in the replication of a partition. It is the primary, a backup, or waiting for either role. */
 public final class Member {
     private static final Logger LOG = LoggerFactory.getLogger(Member.class);
-    /** With the probe that follows, a backup takes over after 1.5 s without any answer. */
-    private static final long MAX_PRIMARY_SILENCE_NANOS = 900 * Timestamps.MILLISECOND;
-
-    private static final long ISOLATION_SILENCE_NANOS = 250 * Timestamps.MILLISECOND;
-    private static final long NEW_EPOCH_DELAY_NANOS = 300 * Timestamps.MILLISECOND;
 
     /** Receives changes. */
     public interface Listener {
@@ -66,7 +61,7 @@ public final class Member {
         replica = new Replica(endpoint, catalog, topology, epochGuard, store, directory, entry, new RoleSwitch());
         peers = new PeerGroup(replica);
         setChanger = new SetChanger(replica, peers);
-        election = new Election(replica, setChanger);
+        election = new Election(replica, peers, setChanger);
         epochSurvey = new EpochSurvey(replica);
         historyCopier = new HistoryCopier(replica, directory);
         peers.updatePeers();
@@ -96,7 +91,9 @@ public final class Member {
 
     /** Returns the term of the primary that this backup has just heard from, or {@link Term#NONE}. */
     public Term getFollowedTerm() {
-        return backup == null || peers.getSilenceNanos(backup.getSession().getPeerName()) > ISOLATION_SILENCE_NANOS
+        return backup == null
+                        || peers.getSilenceNanos(backup.getSession().getPeerName())
+                                > MemberMessage.computeSilenceLimit(replica.endpoint.timeouts())
                 ? Term.NONE
                 : backup.getRound().term();
     }
@@ -109,6 +106,11 @@ public final class Member {
 
     public MemberClocks getClocks() {
         return peers.getClocks();
+    }
+
+    /** Returns how long a sync takes on the slowest disk of this member and those that it hears. */
+    public long getMaxSyncNanos() {
+        return Math.max(replica.syncMonitor.getSyncNanos(replica.endpoint.monotonicNanos()), peers.findMaxSyncNanos());
     }
 
     public DiskSpace getDiskSpace() {
@@ -165,7 +167,7 @@ public final class Member {
         if (isNewEpoch) {
             LOG.info("Epoch {} of {} has the members {}", entry.epoch(), entry.id(), entry.members());
             endRole();
-            election.postpone(NEW_EPOCH_DELAY_NANOS);
+            election.postpone(replica.endpoint.timeouts().failureTimeoutNanos());
             if (!isMember()) {
                 replica.store.getView().resetListeners();
             }
@@ -188,7 +190,7 @@ public final class Member {
         return result;
     }
 
-    /** Runs the timeouts. Call it about every 100 ms. */
+    /** Runs the timeouts. Call it once per heartbeat interval. */
     public void poll() {
         replica.measureDiskSpace();
         replica.syncMonitor.updateLag(peers.findMinSyncNanos(), replica.endpoint.monotonicNanos());
@@ -314,7 +316,8 @@ public final class Member {
         return ownTerm != null
                 || (backup != null
                         && backup.getSession().isOpen()
-                        && peers.getSilenceNanos(backup.getSession().getPeerName()) < MAX_PRIMARY_SILENCE_NANOS);
+                        && peers.getSilenceNanos(backup.getSession().getPeerName())
+                                < replica.timeouts.getPrimarySilenceNanos());
     }
 
     /** The first usable member relieves a primary whose disk is full, and a remote one, which costs two more WAN trips. */
@@ -331,8 +334,8 @@ public final class Member {
     private @Nullable String findFirstUsableMember() {
         return getEntry().members().stream()
                 .filter(node -> !peers.isDiskFull(node)
-                        && peers.getLagNanos(node) < SyncMonitor.STALL_NANOS
-                        && peers.getSilenceNanos(node) < MAX_PRIMARY_SILENCE_NANOS)
+                        && peers.getLagNanos(node) < replica.timeouts.getStallNanos()
+                        && peers.getSilenceNanos(node) < replica.timeouts.getPrimarySilenceNanos())
                 .findFirst()
                 .orElse(null);
     }
@@ -341,7 +344,7 @@ public final class Member {
         if (term.isAfter(replica.getPromisedTerm())) {
             replica.setPromisedTerm(term);
             endRole();
-            election.postpone(NEW_EPOCH_DELAY_NANOS);
+            election.postpone(replica.endpoint.timeouts().failureTimeoutNanos());
         }
     }
 

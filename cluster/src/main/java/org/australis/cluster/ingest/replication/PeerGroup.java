@@ -7,21 +7,21 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.TrafficClass;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 
-/** The traffic between members that needs no primary: heartbeats, relayed commits and offers. */
+/**
+ * The traffic between members that needs no primary: heartbeats, relayed commits and offers. Silence is measured on the
+ * failure detector's clock, so members that are all busy or paused do not suspect each other.
+ */
 final class PeerGroup {
-    private static final long HEARTBEAT_PERIOD_NANOS = 100 * Timestamps.MILLISECOND;
 
     private final Replica replica;
     private final MemberClocks clocks;
     private final Map<String, Peer> peers = new TreeMap<>();
     private final BitSet activeStreams = new BitSet();
-    private long nextHeartbeatNanos;
 
     private static final class Peer {
         private final PeerSession session;
@@ -56,15 +56,15 @@ final class PeerGroup {
         for (String name : members) {
             if (!name.equals(replica.endpoint.name()) && !peers.containsKey(name)) {
                 PeerSession session = new PeerSession(replica, name, TrafficClass.LIVE, _ -> {});
-                peers.put(name, new Peer(session, replica.endpoint.monotonicNanos()));
+                peers.put(name, new Peer(session, replica.getObserverNanos()));
             }
         }
     }
 
-    /** Returns the time since the last message from a member; 0 for this node and for others that are no members. */
+    /** Returns the time since the last sign of life from a member; 0 for this node and for others that are no members. */
     long getSilenceNanos(String name) {
         Peer peer = peers.get(name);
-        return peer == null ? 0 : replica.endpoint.monotonicNanos() - peer.lastHeardNanos;
+        return peer == null ? 0 : measureSilence(peer);
     }
 
     /** Returns {@link Session#getFrameAgeNanos} of the connection that brings a member's heartbeats. */
@@ -78,6 +78,14 @@ final class PeerGroup {
         Peer peer = peers.get(name);
         long reportedNanos = peer == null || peer.lastHeartbeat == null ? 0 : peer.lastHeartbeat.silenceNanos();
         return Math.max(getSilenceNanos(name), reportedNanos);
+    }
+
+    /** Returns whether heartbeats pass between this node and another member, so that an answer of it is merely late. */
+    boolean isConnected(String name) {
+        Peer peer = peers.get(name);
+        return peer != null
+                && peer.lastHeartbeat != null
+                && getDisconnectionNanos(name) < replica.timeouts.getProbeNanos();
     }
 
     /** Returns the lag of this node's disk, or that of another member's as of its last heartbeat. */
@@ -96,6 +104,13 @@ final class PeerGroup {
                 .min();
     }
 
+    long findMaxSyncNanos() {
+        return streamConnectedHeartbeats()
+                .mapToLong(PeerMessage.Heartbeat::syncNanos)
+                .max()
+                .orElse(0);
+    }
+
     /** Returns the longest lag that a connected member has reported, or 0. */
     long findMaxLagNanos() {
         return streamConnectedHeartbeats()
@@ -106,7 +121,7 @@ final class PeerGroup {
 
     private Stream<PeerMessage.Heartbeat> streamConnectedHeartbeats() {
         return peers.entrySet().stream()
-                .filter(peer -> getDisconnectionNanos(peer.getKey()) <= SetChanger.MAX_SILENCE_NANOS)
+                .filter(peer -> getDisconnectionNanos(peer.getKey()) <= replica.timeouts.getMemberSilenceNanos())
                 .map(peer -> peer.getValue().lastHeartbeat)
                 .filter(Objects::nonNull);
     }
@@ -129,7 +144,7 @@ final class PeerGroup {
     void recordMessage(String name) {
         Peer peer = peers.get(name);
         if (peer != null) {
-            peer.lastHeardNanos = replica.endpoint.monotonicNanos();
+            peer.lastHeardNanos = replica.getObserverNanos();
         }
     }
 
@@ -166,24 +181,31 @@ final class PeerGroup {
 
     void sendHeartbeats(boolean historyComplete) {
         long now = replica.endpoint.monotonicNanos();
-        if (now >= nextHeartbeatNanos) {
-            nextHeartbeatNanos = now + HEARTBEAT_PERIOD_NANOS;
-            for (Peer peer : peers.values()) {
-                peer.session.send(new PeerMessage.Heartbeat(
-                        replica.store.getCommitted().getLastPosition(),
-                        historyComplete,
-                        replica.isDiskFull(),
-                        replica.syncMonitor.getSyncNanos(now),
-                        replica.syncMonitor.getLagNanos(now),
-                        now - peer.lastHeardNanos,
-                        replica.endpoint.environment().clock().wallNanos(),
-                        activeStreams));
-            }
-            activeStreams.clear();
+
+        for (Peer peer : peers.values()) {
+            peer.session.send(new PeerMessage.Heartbeat(
+                    replica.store.getCommitted().getLastPosition(),
+                    historyComplete,
+                    replica.isDiskFull(),
+                    replica.syncMonitor.getSyncNanos(now),
+                    replica.syncMonitor.getLagNanos(now),
+                    measureSilence(peer),
+                    replica.endpoint.environment().clock().wallNanos(),
+                    activeStreams));
         }
+        activeStreams.clear();
     }
 
     void close() {
         peers.values().forEach(peer -> peer.session.close());
+    }
+
+    /** A busy member's messages wait in its queues, but its frames do not. They count while its copy has a session open. */
+    private long measureSilence(Peer peer) {
+        if (peer.inboundSession != null && peer.inboundSession.isOpen()) {
+            peer.lastHeardNanos =
+                    Math.max(peer.lastHeardNanos, replica.getObserverNanos() - peer.inboundSession.getSilenceNanos());
+        }
+        return replica.getObserverNanos() - peer.lastHeardNanos;
     }
 }

@@ -12,7 +12,6 @@ import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.source.Term;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -119,7 +118,7 @@ public final class Primary {
         } catch (UncheckedIOException exception) {
             LOG.warn(
                     "Cannot confirm term {} of {}: {}", term, replica.getEntry().id(), exception.getMessage());
-            replica.endpoint.scheduler().schedule(Timestamps.SECOND, commitTask);
+            replica.endpoint.scheduler().schedule(replica.timeouts.getProbeNanos(), commitTask);
         }
     }
 

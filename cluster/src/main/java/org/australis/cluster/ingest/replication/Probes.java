@@ -6,7 +6,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
 import org.australis.protocol.rpc.Rpc;
 import org.australis.protocol.rpc.RpcMethod;
@@ -17,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Asks nodes for the state of their copies of a partition. */
 public final class Probes {
     public static final RpcMethod<Request, Status> PROBE = new RpcMethod<>("ingest_probe", Request.class, Status.class);
-
-    /** A node counts as unreachable after this long. It adds to the silence that led to the probe. */
-    static final long TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
 
     private Probes() {}
 

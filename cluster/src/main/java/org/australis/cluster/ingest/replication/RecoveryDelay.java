@@ -1,6 +1,5 @@
 package org.australis.cluster.ingest.replication;
 
-import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,18 +7,21 @@ import org.jspecify.annotations.Nullable;
  * This delays decisions for a while after such a split, and not after a fresh failure.
  */
 final class RecoveryDelay {
-    private static final long MIN_SPLIT_NANOS = 3 * Timestamps.SECOND;
-    private static final long DELAY_NANOS = 4 * Timestamps.SECOND;
 
+    private final MemberTimeouts timeouts;
     private @Nullable Long splitStartNanos;
     private long delayEndNanos = Long.MIN_VALUE;
+
+    RecoveryDelay(MemberTimeouts timeouts) {
+        this.timeouts = timeouts;
+    }
 
     /** Records that a round of probes reached too few nodes. */
     void recordSplit(long now) {
         if (splitStartNanos == null) {
             splitStartNanos = now;
-        } else if (now - splitStartNanos >= MIN_SPLIT_NANOS) {
-            delayEndNanos = now + DELAY_NANOS;
+        } else if (now - splitStartNanos >= timeouts.base().sessionTimeoutNanos()) {
+            delayEndNanos = now + 2 * timeouts.getStallNanos();
         }
     }
 

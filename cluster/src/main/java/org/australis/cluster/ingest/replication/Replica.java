@@ -17,7 +17,6 @@ import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SnapshotFile;
-import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.session.Session;
@@ -28,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** The state that the roles of one copy share, and the durable part of it. */
 final class Replica {
     private static final FileFormat FORMAT = FileFormats.INGEST_MEMBERSHIP;
-    private static final long DEMAND_NANOS = 2 * Timestamps.SECOND;
 
     /**
      * The content of the membership file.
@@ -59,7 +57,8 @@ final class Replica {
     /** Distinguishes this process from earlier ones, whose acknowledgements may have been lost with a disk. */
     final long incarnation;
 
-    final SyncMonitor syncMonitor = new SyncMonitor();
+    final MemberTimeouts timeouts;
+    final SyncMonitor syncMonitor;
 
     private final EpochGuard epochGuard;
     private final SnapshotFile file;
@@ -85,6 +84,8 @@ final class Replica {
         this.epochGuard = epochGuard;
         this.store = store;
         this.owner = owner;
+        timeouts = new MemberTimeouts(endpoint.timeouts());
+        syncMonitor = new SyncMonitor(timeouts.getStallNanos(), () -> endpoint.monotonicNanos() - getObserverNanos());
         incarnation = endpoint.environment().random().nextLong();
         String path = directory + "/membership";
         file = new SnapshotFile(endpoint.storage(), path, FORMAT, endpoint.scheduler());
@@ -148,7 +149,7 @@ final class Replica {
 
     /** Records that a source or an operator is waiting for a commit. */
     void recordDemand() {
-        demandExpiryNanos = endpoint.monotonicNanos() + DEMAND_NANOS;
+        demandExpiryNanos = endpoint.monotonicNanos() + timeouts.getStallNanos();
     }
 
     boolean hasDemand() {
@@ -164,11 +165,16 @@ final class Replica {
     }
 
     boolean isDiskStalled() {
-        return syncMonitor.getLagNanos(endpoint.monotonicNanos()) >= SyncMonitor.STALL_NANOS;
+        return syncMonitor.getLagNanos(endpoint.monotonicNanos()) >= timeouts.getStallNanos();
     }
 
     void measureDiskSpace() {
         diskSpace = DiskSpace.measure(endpoint.storage());
+    }
+
+    /** Returns the time by which silence is measured. It excludes the delays of this process. */
+    long getObserverNanos() {
+        return endpoint.messenger().getObserverNanos();
     }
 
     boolean isMember() {
@@ -205,24 +211,30 @@ final class Replica {
 
     /** Probes nodes, and learns the entries that they report. */
     CompletableFuture<Map<String, Probes.Status>> probeNodes(Collection<String> nodes, Term promise) {
-        return sendProbes(nodes, new Probes.Request(getEntry().id(), getEntry(), promise, false));
+        return probeNodes(nodes, promise, timeouts.getProbeNanos());
+    }
+
+    CompletableFuture<Map<String, Probes.Status>> probeNodes(
+            Collection<String> nodes, Term promise, long timeoutNanos) {
+        return sendProbes(nodes, new Probes.Request(getEntry().id(), getEntry(), promise, false), timeoutNanos);
     }
 
     /** Like {@link #probeNodes}, but the nodes that are no members also test their disks. */
     CompletableFuture<Map<String, Probes.Status>> probeCandidates(Collection<String> nodes) {
-        return sendProbes(nodes, new Probes.Request(getEntry().id(), getEntry(), Term.NONE, true));
+        return sendProbes(
+                nodes, new Probes.Request(getEntry().id(), getEntry(), Term.NONE, true), timeouts.getProbeNanos());
     }
 
-    private CompletableFuture<Map<String, Probes.Status>> sendProbes(Collection<String> nodes, Probes.Request request) {
-        return Probes.probeNodes(endpoint.rpc(), nodes, request, Probes.TIMEOUT_NANOS)
-                .thenApply(statuses -> {
-                    for (Probes.Status status : statuses.values()) {
-                        if (status.entry() != null) {
-                            owner.learnEntry(status.entry());
-                        }
-                    }
-                    return statuses;
-                });
+    private CompletableFuture<Map<String, Probes.Status>> sendProbes(
+            Collection<String> nodes, Probes.Request request, long timeoutNanos) {
+        return Probes.probeNodes(endpoint.rpc(), nodes, request, timeoutNanos).thenApply(statuses -> {
+            for (Probes.Status status : statuses.values()) {
+                if (status.entry() != null) {
+                    owner.learnEntry(status.entry());
+                }
+            }
+            return statuses;
+        });
     }
 
     /** Returns a transaction that requires the current epoch, or null if the local catalog has another. */

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.NodeEntry;
 import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.Futures;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,25 +18,26 @@ import org.slf4j.LoggerFactory;
 /** Makes this copy's catalog calls, one at a time: set changes, their completion, and confirmation of the epoch. */
 final class SetChanger {
     private static final Logger LOG = LoggerFactory.getLogger(SetChanger.class);
-    /** With the probe that follows, a member is replaced after 2 s without any answer. */
-    static final long MAX_SILENCE_NANOS = 1400 * Timestamps.MILLISECOND;
-
-    private static final long RETRY_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
-    private static final long REPAIR_PERIOD_NANOS = 10 * Timestamps.SECOND;
 
     private final Replica replica;
     private final PeerGroup peers;
 
-    private final RecoveryDelay recoveryDelay = new RecoveryDelay();
+    private final RecoveryDelay recoveryDelay;
+    private final HomeMonitor homeMonitor;
     private boolean busy;
     private boolean closed;
     private boolean catalogFailed;
+    /** Whether the last round of probes reached too few nodes for any set. */
+    private boolean isolated;
+
     private long nextAttemptNanos;
     private long nextRepairNanos;
 
     SetChanger(Replica replica, PeerGroup peers) {
         this.replica = replica;
         this.peers = peers;
+        recoveryDelay = new RecoveryDelay(replica.timeouts);
+        homeMonitor = new HomeMonitor(replica, () -> nextRepairNanos = 0);
     }
 
     /** For the primary: replaces failed or draining members, releases the predecessors, or restores the default set. */
@@ -49,13 +49,15 @@ final class SetChanger {
             return;
         }
         recoveryDelay.reset();
+        isolated = false;
         catalogFailed = false;
+        homeMonitor.poll(() -> createPlanner().listCandidates(entry.id().region(), false));
         if (!entry.predecessors().isEmpty()) {
             if (historyComplete && isIdle()) {
                 submitEntry(new PartitionEntry(entry.id(), entry.epoch(), entry.members()));
             }
-        } else if (now >= nextRepairNanos) {
-            nextRepairNanos = now + REPAIR_PERIOD_NANOS;
+        } else if (now >= nextRepairNanos && isIdle()) {
+            nextRepairNanos = now + replica.timeouts.getRepairNanos();
             List<String> drainingMembers = entry.members().stream()
                     .filter(member -> !NodeEntry.isActive(replica.catalog.getSnapshot(), member))
                     .toList();
@@ -134,10 +136,13 @@ final class SetChanger {
         PartitionEntry entry = replica.getEntry();
         long now = replica.endpoint.monotonicNanos();
         List<String> members = planner.selectMembers(entry.id().region(), available);
+        // A round that spans the healing of a split reaches an arbitrary subset of the nodes, so another must follow.
+        boolean wasIsolated = isolated;
+        isolated = members == null;
         if (members == null || (!replica.hasDemand() && available.stream().noneMatch(replica::isInHomeRegion))) {
             recoveryDelay.recordSplit(now);
         } else if (!entry.members().containsAll(members) || !available.containsAll(entry.members())) {
-            if (!recoveryDelay.isDelayed(now)) {
+            if (!wasIsolated && !recoveryDelay.isDelayed(now)) {
                 LOG.info("Proposing members {} instead of {} for {}", members, entry.members(), entry.id());
                 submitEntry(entry.createSuccessor(members));
             }
@@ -177,7 +182,7 @@ final class SetChanger {
 
     private void finishCall() {
         busy = false;
-        nextAttemptNanos = replica.endpoint.monotonicNanos() + RETRY_DELAY_NANOS;
+        nextAttemptNanos = replica.endpoint.monotonicNanos() + replica.timeouts.getRetryNanos();
     }
 
     private boolean isIdle() {
@@ -191,7 +196,8 @@ final class SetChanger {
         available.removeIf(node -> !isAvailable(node, statuses.get(node)));
         if (replica.isMember() && !available.containsAll(members)) {
             // The set changes anyway, so a member that is about to stall leaves in the same epoch.
-            available.removeIf(node -> members.contains(node) && peers.getLagNanos(node) > MAX_SILENCE_NANOS);
+            available.removeIf(node ->
+                    members.contains(node) && peers.getLagNanos(node) > replica.timeouts.getMemberSilenceNanos());
         }
         String self = replica.endpoint.name();
         return nodes.contains(self) && !available.contains(self) ? List.of() : available;
@@ -205,7 +211,7 @@ final class SetChanger {
     }
 
     private boolean isSilent(String member) {
-        return peers.getDisconnectionNanos(member) > MAX_SILENCE_NANOS;
+        return peers.getDisconnectionNanos(member) > replica.timeouts.getMemberSilenceNanos();
     }
 
     /**
@@ -214,8 +220,9 @@ final class SetChanger {
      */
     private boolean hasFailedDisk(String member) {
         long maxLagNanos = Math.max(
-                SyncMonitor.STALL_NANOS,
-                REPAIR_PERIOD_NANOS * replica.getEntry().predecessors().size());
+                replica.timeouts.getStallNanos(),
+                replica.timeouts.getRepairNanos()
+                        * replica.getEntry().predecessors().size());
         return peers.isDiskFull(member) || peers.getLagNanos(member) >= maxLagNanos;
     }
 

@@ -1,6 +1,7 @@
 package org.australis.cluster.ingest.replication;
 
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.australis.core.time.Timestamps;
 
 /**
@@ -9,15 +10,15 @@ import org.australis.core.time.Timestamps;
  * while all disks are slow or hung, and the network has no influence. See journal/ingest-eviction.md.
  */
 final class SyncMonitor {
-    /** A lag of this duration is a stall: the copy does not lead, and is replaced like a member that does not answer. */
-    static final long STALL_NANOS = SetChanger.MAX_SILENCE_NANOS + Probes.TIMEOUT_NANOS;
     /** Equally loaded disks differ by less than this factor in the duration of a sync. */
     static final int LAG_FACTOR = 8;
     /** A member that catches up syncs many entries at once, and gets the time that they take at this rate. */
     private static final long MIN_BYTES_PER_SECOND = 4 << 20;
 
     /** After a general slowdown the disks recover at different moments, so a slow sync is remembered for up to this. */
-    private static final long MAX_PEAK_AGE_NANOS = LAG_FACTOR * STALL_NANOS;
+    private final long maxPeakAgeNanos;
+
+    private final LongSupplier localDelaySupplier;
 
     private int pendingCount;
     private long roundStartNanos;
@@ -28,6 +29,17 @@ final class SyncMonitor {
     private long peakExpiryNanos = Long.MIN_VALUE;
     private boolean lagging;
     private long lagStartNanos;
+
+    /**
+     * Creates a monitor.
+     *
+     * @param stallNanos the lag at which a copy does not lead, and is replaced like a member that does not answer
+     * @param localDelaySupplier returns the total time for which the event loop has been paused or behind, which is no lag
+     */
+    SyncMonitor(long stallNanos, LongSupplier localDelaySupplier) {
+        this.localDelaySupplier = localDelaySupplier;
+        maxPeakAgeNanos = LAG_FACTOR * stallNanos;
+    }
 
     /** Records bytes that the next round of syncs writes. */
     void recordWrite(long byteCount) {
@@ -46,7 +58,7 @@ final class SyncMonitor {
         lastRoundNanos = now - roundStartNanos;
         if (lastRoundNanos >= getPeakNanos(now)) {
             peakNanos = lastRoundNanos;
-            peakExpiryNanos = now + Math.min(MAX_PEAK_AGE_NANOS, LAG_FACTOR * peakNanos);
+            peakExpiryNanos = now + Math.min(maxPeakAgeNanos, LAG_FACTOR * peakNanos);
         }
         lagging = false;
         startRound(now);
@@ -60,7 +72,8 @@ final class SyncMonitor {
     /** Compares the pending sync with the smallest {@link #getSyncNanos} of the other members that answer. */
     void updateLag(OptionalLong peerSyncNanos, long now) {
         long transferNanos = roundBytes * Timestamps.SECOND / MIN_BYTES_PER_SECOND;
-        lagStartNanos = lagging ? lagStartNanos : now;
+
+        lagStartNanos = lagging ? lagStartNanos : now - localDelaySupplier.getAsLong();
         lagging = peerSyncNanos.isPresent()
                 && getPendingNanos(now) > LAG_FACTOR * peerSyncNanos.getAsLong() + transferNanos;
     }
@@ -72,7 +85,7 @@ final class SyncMonitor {
 
     /** Returns for how long this copy has been lagging without interruption, or 0. */
     long getLagNanos(long now) {
-        return lagging ? now - lagStartNanos : 0;
+        return lagging ? Math.max(0, now - localDelaySupplier.getAsLong() - lagStartNanos) : 0;
     }
 
     private long getPeakNanos(long now) {
@@ -85,6 +98,7 @@ final class SyncMonitor {
 
     private void startRound(long now) {
         roundStartNanos = now;
+
         roundBytes = waitingBytes;
         waitingBytes = 0;
     }

@@ -31,8 +31,6 @@ import org.australis.core.time.Timestamps;
 public final class MemberView implements PartitionView {
     private static final long REPLAY_NANOS = 5 * Timestamps.SECOND;
     private static final int MAX_REPLAY_COUNT = 1 << 15;
-    /** Long enough for a relayed heartbeat, and short enough to report a stall within a bound of 1 s. */
-    private static final long SOURCE_TIMEOUT_NANOS = 500 * Timestamps.MILLISECOND;
 
     private static final long RESULT_CACHE_BYTES = 8 << 20;
     private static final long RESULT_IDLE_TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
@@ -45,6 +43,9 @@ public final class MemberView implements PartitionView {
     private final PartitionStore store;
     private final Clock clock;
     private final Scheduler scheduler;
+    /** Long enough for a relayed heartbeat, and by default short enough to report a stall within a bound of 1 s. */
+    private final long sourceTimeoutNanos;
+
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
     private final BatchCache<Span> readResults;
@@ -60,6 +61,7 @@ public final class MemberView implements PartitionView {
         this.store = store;
         clock = environment.clock();
         scheduler = environment.scheduler();
+        sourceTimeoutNanos = 5 * environment.timeouts().heartbeatIntervalNanos();
         readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
 
@@ -155,7 +157,7 @@ public final class MemberView implements PartitionView {
 
     /** Records a sign of life from the sources of some streams, {@code ageNanos} ago. */
     public void recordSourceActivity(BitSet streamIndexes, long ageNanos) {
-        long expiryNanos = Timestamps.subtract(clock.monotonicNanos() + SOURCE_TIMEOUT_NANOS, ageNanos);
+        long expiryNanos = Timestamps.subtract(clock.monotonicNanos() + sourceTimeoutNanos, ageNanos);
         for (int index = streamIndexes.nextSetBit(0);
                 index >= 0 && index < streams.size();
                 index = streamIndexes.nextSetBit(index + 1)) {

@@ -20,7 +20,6 @@ public final class PartitionCaller {
     public static final long COMMIT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
 
     private static final long ROUND_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
-    private static final long HEDGE_DELAY_NANOS = 300 * Timestamps.MILLISECOND;
 
     private final Endpoint endpoint;
     private final Catalog catalog;
@@ -78,7 +77,7 @@ public final class PartitionCaller {
                 HedgedCall.start(
                         endpoint.scheduler(),
                         members,
-                        HEDGE_DELAY_NANOS,
+                        endpoint.timeouts().failureTimeoutNanos(),
                         timeoutNanos,
                         node -> endpoint.rpc().call(node, method, request, ROUND_TIMEOUT_NANOS)),
                 result::complete,

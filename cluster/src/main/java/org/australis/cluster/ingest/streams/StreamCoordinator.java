@@ -44,6 +44,7 @@ public final class StreamCoordinator {
             throw createUnavailableError("the node has no copy");
         }
         long clockTime = member.getClocks().getMedianTime();
+        long syncNanos = member.getMaxSyncNanos();
         List<ClusterStatus.StreamStatus> statuses = new ArrayList<>();
         for (int index = 0;
                 request.includeStreams() && index < committed.getStreams().size();
@@ -62,6 +63,7 @@ public final class StreamCoordinator {
                     stream.getCoverage().intersect(stream.getCoverage().getFrontier(), Timestamps.END),
                     store.getView().getHoleIdleNanos(index),
                     isSourceConnected.test(index),
+                    syncNanos,
                     clockTime,
                     getRefusedTime.applyAsLong(index)));
         }

@@ -36,8 +36,6 @@ import org.slf4j.LoggerFactory;
 public final class StreamCreator {
     private static final Logger LOG = LoggerFactory.getLogger(StreamCreator.class);
     private static final int MAX_ATTEMPT_COUNT = 10;
-    private static final long RETRY_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
-    private static final long PROBE_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final Catalog catalog;
@@ -77,7 +75,7 @@ public final class StreamCreator {
                     if (!created.isEmpty()) {
                         result.complete(created);
                     } else if (++attemptCount < MAX_ATTEMPT_COUNT) {
-                        endpoint.scheduler().schedule(RETRY_DELAY_NANOS, this::runAttempt);
+                        endpoint.scheduler().schedule(endpoint.timeouts().retryIntervalNanos(), this::runAttempt);
                     } else {
                         result.completeExceptionally(new AustralisException(
                                 AustralisException.Code.UNAVAILABLE,
@@ -111,7 +109,9 @@ public final class StreamCreator {
     private CompletableFuture<List<TableEntry.Stream>> createWithoutReaders(
             CatalogSnapshot snapshot, TableEntry table, List<PartitionEntry> newPartitions) {
         return caller.describePartitions(
-                        PartitionCaller.listPartitions(snapshot, tableName), false, PROBE_TIMEOUT_NANOS)
+                        PartitionCaller.listPartitions(snapshot, tableName),
+                        false,
+                        endpoint.timeouts().sessionTimeoutNanos())
                 .thenCompose(descriptions -> {
                     long latestTime = SiteTimes.resolveLatest(descriptions.stream()
                             .map(StreamMethods.Description::latest)
@@ -247,7 +247,7 @@ public final class StreamCreator {
                         endpoint.rpc(),
                         candidates,
                         new Probes.Request(ids.getFirst(), null, Term.NONE, true),
-                        PROBE_TIMEOUT_NANOS)
+                        endpoint.timeouts().sessionTimeoutNanos())
                 .thenApply(statuses -> {
                     // The first term needs every member, so one whose syncs hang could never be replaced.
                     // Several disks that fail the test together are more likely slow.

@@ -8,30 +8,31 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 class SyncMonitorTest {
+    private static final long STALL_NANOS = 2 * SECOND;
     private static final OptionalLong FAST_PEER = OptionalLong.of(2 * MILLISECOND);
 
     @Test
     void syncOfABacklogGetsTheTimeThatItsBytesTake() {
-        SyncMonitor monitor = new SyncMonitor();
+        SyncMonitor monitor = new SyncMonitor(STALL_NANOS, () -> 0);
         monitor.recordWrite(32 << 20);
         monitor.recordSyncStart(0);
 
         assertThat(measureLag(monitor, FAST_PEER, 8 * SECOND)).isZero();
-        assertThat(measureLag(monitor, FAST_PEER, 11 * SECOND)).isGreaterThan(SyncMonitor.STALL_NANOS);
+        assertThat(measureLag(monitor, FAST_PEER, 11 * SECOND)).isGreaterThan(STALL_NANOS);
     }
 
     @Test
     void writesBehindAHungSyncGiveItNoMoreTime() {
-        SyncMonitor monitor = new SyncMonitor();
+        SyncMonitor monitor = new SyncMonitor(STALL_NANOS, () -> 0);
         monitor.recordSyncStart(0);
         monitor.recordWrite(32 << 20);
 
-        assertThat(measureLag(monitor, FAST_PEER, 3 * SECOND)).isGreaterThan(SyncMonitor.STALL_NANOS);
+        assertThat(measureLag(monitor, FAST_PEER, 3 * SECOND)).isGreaterThan(STALL_NANOS);
     }
 
     @Test
     void copyThatHearsNoOtherMemberDoesNotLag() {
-        SyncMonitor monitor = new SyncMonitor();
+        SyncMonitor monitor = new SyncMonitor(STALL_NANOS, () -> 0);
         monitor.recordSyncStart(0);
 
         assertThat(measureLag(monitor, OptionalLong.empty(), 30 * SECOND)).isZero();
