@@ -39,6 +39,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ingest-eviction](ingest-eviction.md) | Evicting a member whose disk hangs, and no other |
 | [ingest-log-layout](ingest-log-layout.md) | Layout of the ingest log |
 | [ingest-overload](ingest-overload.md) | Ingest changes nothing while every member is slow |
+| [backlog-transfer](backlog-transfer.md) | An ingest backlog is compressed, striped, and yields to live segments |
 | [live-copies](live-copies.md) | Sources always send to both home members |
 | [ingest-model](ingest-model.md) | Model checking the ingest protocol |
 | [interval-join](interval-join.md) | Interval join |

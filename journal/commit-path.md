@@ -77,10 +77,8 @@ of 10 s, with 39 late rows instead of 939 (one run each, with the first window).
 
 ## Still open
 
-- Under saturation, elections and set changes still start because heartbeats are late, and new connections take many seconds to open.
-  The partitions that still did not commit in the logs that were read were in such handshakes.
-- A backup that catches up gets live entries twice, since otherwise they would wait for the whole outage. A real failure of the
-  primary still causes up to 9 transmissions.
+- Later entries replace the [hedging](live-copies.md), the [elections under saturation](ingest-overload.md) and the [catch-up](backlog-transfer.md).
+- A backup that catches up gets live entries twice, since otherwise they would wait for the whole outage.
 - The partitions of two nodes share one `INGEST` connection, so one's catch-up can queue 4 MiB in front of another's live entries.
 - Ingest shares its event loop and its four fsync threads with queries.
 - In soak seed 205, revisions fill a subscriber's 8 KB of credit, and a skipped live segment arrives 10 s late. The seed passed

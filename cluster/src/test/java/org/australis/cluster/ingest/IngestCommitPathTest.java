@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Timestamps;
+import org.australis.testkit.SimulatedHost;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +118,27 @@ class IngestCommitPathTest {
         cluster.network.heal();
 
         assertThat(measureCommitNanos()).isLessThan(maxMillis * MILLISECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void backlogDelaysNoLiveRowAtAHomeMemberWithASlowCpu(boolean isRegionCutOff) {
+        for (SimulatedProcess member : listMembers()) {
+            SimulatedHost host = cluster.world.createHost(1);
+            host.setSlowdown(10);
+            member.assignHost(host);
+        }
+        startSource();
+        cluster.network.isolate(isRegionCutOff ? HOME : site.endpoint.name());
+        cluster.world.runFor((isRegionCutOff ? 20 : 45) * SECOND);
+        cluster.network.heal();
+        cluster.world.runFor(isRegionCutOff ? 0 : 2 * SECOND);
+        List<FreshnessProbe> probes = List.of(
+                new FreshnessProbe(cluster, cluster.getMember(0).getName()),
+                new FreshnessProbe(cluster, cluster.getMember(1).getName()));
+
+        measureCommitNanos();
+        probes.forEach(probe -> probe.verify(FRESHNESS_BOUND));
     }
 
     /** Sends about 1 MB/s and runs until that is steady. */

@@ -11,6 +11,12 @@ public interface Messenger {
      */
     Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler);
 
+    /**
+     * Returns an INGEST session like {@link #connect}, on one connection per {@code stripeIndex}, for a transfer that
+     * one flow cannot carry. Index 0 is the usual connection.
+     */
+    Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler);
+
     /** Returns a LIVE session like {@link #connect} that always passes through a node of {@code relayRegion}. */
     Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler);
 

@@ -26,7 +26,8 @@ public final class SessionMessenger implements Messenger {
     private record DialerKey(
             String nodeName,
             TrafficClass trafficClass,
-            @Nullable String relayRegion) {}
+            @Nullable String relayRegion,
+            int stripeIndex) {}
 
     private final String name;
     private final ClusterConfig config;
@@ -77,12 +78,18 @@ public final class SessionMessenger implements Messenger {
 
     @Override
     public Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, trafficClass, null)).addSession(service, handler);
+        return getDialer(new DialerKey(nodeName, trafficClass, null, 0)).addSession(service, handler);
+    }
+
+    @Override
+    public Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler) {
+        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, null, stripeIndex))
+                .addSession(service, handler);
     }
 
     @Override
     public Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, TrafficClass.LIVE, relayRegion))
+        return getDialer(new DialerKey(nodeName, TrafficClass.LIVE, relayRegion, 0))
                 .addSession(service, handler);
     }
 

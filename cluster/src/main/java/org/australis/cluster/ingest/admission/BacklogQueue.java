@@ -25,8 +25,8 @@ final class BacklogQueue {
     private static final Logger LOG = LoggerFactory.getLogger(BacklogQueue.class);
     /** Only very large segments, or sources that ignore their credit, reach this. Further segments are deferred. */
     private static final long MAX_QUEUED_BYTES = 2L * SourceMessage.MAX_SEGMENT_BYTES;
-    /** One task admits this fraction of a connection's credit, which takes about as long as a slice of computations. */
-    private static final int TASKS_PER_CREDIT = 4;
+    /** One task admits this fraction of a connection's credit, so that the loop's time slices bound the delay of live segments. */
+    private static final int TASKS_PER_CREDIT = 64;
 
     private record QueuedSegment(Session session, SourceMessage.Segment message, int byteCount) {}
 

@@ -200,6 +200,19 @@ public final class Chunk {
         return new EncodedEntry(entries.get(offset), readRecord(source, positions.getLong(offset)));
     }
 
+    /** See {@link EntryLog#findRange}. */
+    EntryRange findRange(long from, long to, int minBytes) {
+        long entriesEnd = summary == null ? getByteCount() : indexPosition;
+        load();
+        int offset = (int) (from - firstIndex);
+        long start = positions.getLong(offset);
+        long end;
+        do {
+            end = ++offset < positions.size() ? positions.getLong(offset) : entriesEnd;
+        } while (end - start < minBytes && firstIndex + offset < Math.min(to, getEndIndex()));
+        return new EntryRange(from, firstIndex + offset, path, start, (int) (end - start));
+    }
+
     public void append(EncodedEntry entry) {
         positions.add(load().append(entry.bytes()));
         entries.add(entry.entry());

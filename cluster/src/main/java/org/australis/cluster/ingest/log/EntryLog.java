@@ -142,6 +142,22 @@ public final class EntryLog {
         return loadChunk(index).readEntry(index);
     }
 
+    /** Returns the first entries of {@code [from, to)} that take {@code minBytes}, or fewer if their chunk ends before. */
+    public EntryRange findRange(long from, long to, int minBytes) {
+        return loadChunk(from).findRange(from, to, minBytes);
+    }
+
+    /** Returns whether the entries from {@code index} on take at least {@code minBytes}. */
+    public boolean hasBytesFrom(long index, int minBytes) {
+        int remainingBytes = minBytes;
+        for (long from = index; from <= getLastIndex() && remainingBytes > 0; ) {
+            EntryRange range = findRange(from, getLastIndex() + 1, remainingBytes);
+            remainingBytes -= range.byteCount();
+            from = range.endIndex();
+        }
+        return remainingBytes <= 0;
+    }
+
     /** Appends an entry, or throws and appends nothing. */
     public void append(EncodedEntry entry) {
         if (activeChunk.getSummary() != null

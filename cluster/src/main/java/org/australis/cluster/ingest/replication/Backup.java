@@ -1,10 +1,14 @@
 package org.australis.cluster.ingest.replication;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.store.PartitionStore;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.session.Session;
+import org.jspecify.annotations.Nullable;
 
 /** The role that follows a primary, for one round. */
 final class Backup {
@@ -15,6 +19,9 @@ final class Backup {
     private final Session session;
     private final PeerMessage.Lead lead;
     private final Runnable acknowledgeTask = this::sendAcknowledgement;
+    /** The blocks that have overtaken an earlier one, by first index. The window of their transfer bounds them. */
+    private final Map<Long, EntryBlock> earlyBlocks = new HashMap<>();
+
     private boolean following;
     private boolean closed;
     private long acknowledgedIndex;
@@ -70,6 +77,14 @@ final class Backup {
         replica.syncLog(acknowledgeTask);
     }
 
+    void handleBlock(EntryBlock block) {
+        earlyBlocks.put(block.firstIndex(), block);
+        for (EntryBlock next = takeNextBlock(); next != null; next = takeNextBlock()) {
+            next.decompress().forEach(entry -> replica.append(entry, null, PartitionView.NO_ORIGIN));
+            replica.syncLog(acknowledgeTask);
+        }
+    }
+
     void handleCommit(PeerMessage.Commit commit) {
         replica.owner.commit(commit.index());
         if (isEstablished()) {
@@ -91,6 +106,10 @@ final class Backup {
 
     void close() {
         closed = true;
+    }
+
+    private @Nullable EntryBlock takeNextBlock() {
+        return earlyBlocks.remove(store.getLog().getLastIndex() + 1);
     }
 
     private void flushAndFollow() {

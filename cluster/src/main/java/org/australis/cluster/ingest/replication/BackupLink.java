@@ -24,7 +24,9 @@ final class BackupLink {
     private enum State {
         /** The backup has not yet reported a log that the stream can continue. */
         HANDSHAKE,
-        /** The stream carries entries that were logged before the round, and then those logged meanwhile. */
+        /** A {@link BacklogTransfer} carries the entries, in passes, while they exceed the credit of one connection. */
+        TRANSFERRING,
+        /** The stream carries the remaining entries that were logged before the round, and then those logged meanwhile. */
         CATCHING_UP,
         CURRENT
     }
@@ -39,6 +41,9 @@ final class BackupLink {
     private final LinkedHashMap<Long, Long> unsentOriginsByIndex = new LinkedHashMap<>();
     private PeerMessage.Round round;
     private @Nullable Long incarnation;
+    /** Not null exactly while TRANSFERRING. */
+    private @Nullable BacklogTransfer transfer;
+
     private State state = State.HANDSHAKE;
     private long nextIndex;
     private long acknowledgedIndex;
@@ -78,7 +83,7 @@ final class BackupLink {
 
     /** Replicates the entry that the primary has just appended. */
     void replicate(long index, EncodedEntry entry, long originNanos) {
-        if (isStreaming() && nextIndex == index && session.isWritable()) {
+        if (isAppending() && nextIndex == index && session.isWritable()) {
             session.send(new PeerMessage.Append(round, nextIndex++, originNanos, entry));
         } else if (state == State.CURRENT && originNanos != PartitionView.NO_ORIGIN) {
             unsentOriginsByIndex.put(index, originNanos);
@@ -97,8 +102,26 @@ final class BackupLink {
         }
     }
 
+    void adjustStripes() {
+        if (transfer != null) {
+            transfer.adjustStripes(peers.getLiveQueueNanos(name));
+        }
+    }
+
     void close() {
+        closeTransfer();
         session.close();
+    }
+
+    private boolean isAppending() {
+        return state == State.CATCHING_UP || state == State.CURRENT;
+    }
+
+    private void closeTransfer() {
+        if (transfer != null) {
+            transfer.close();
+            transfer = null;
+        }
     }
 
     private long getCommitIndex() {
@@ -108,6 +131,7 @@ final class BackupLink {
     private void startRound() {
         round = new PeerMessage.Round(term, round.number() + 1);
         state = State.HANDSHAKE;
+        closeTransfer();
         acknowledgedIndex = 0;
         unsentOriginsByIndex.clear();
         session.send(new PeerMessage.Lead(
@@ -131,18 +155,20 @@ final class BackupLink {
                     new PeerMessage.Install(round, replica.store.getCommitted().encode()));
             return;
         }
-        state = State.CATCHING_UP;
+        state = State.TRANSFERRING;
         nextIndex = follow.lastIndex() + 1;
         passEntryCount = Long.MAX_VALUE;
         startCatchUpPass(follow.lastIndex());
         announceCommit();
-        sendLoggedEntries();
         progressListener.run();
     }
 
     private void handleAcknowledge(long index) {
         acknowledgedIndex = index;
-        if (state == State.CATCHING_UP && index >= passEndIndex) {
+        if (transfer != null) {
+            transfer.handleAcknowledge(index);
+        }
+        if (isStreaming() && state != State.CURRENT && index >= passEndIndex) {
             startCatchUpPass(index);
         }
         progressListener.run();
@@ -152,15 +178,28 @@ final class BackupLink {
     private void startCatchUpPass(long syncedIndex) {
         passEndIndex = replica.store.getLog().getLastIndex();
         long entryCount = passEndIndex - syncedIndex;
-        if (entryCount == 0 || entryCount >= passEntryCount) {
-            state = State.CURRENT;
-        }
+        boolean isShrinking = entryCount > 0 && entryCount < passEntryCount;
         passEntryCount = entryCount;
+        if (state == State.TRANSFERRING
+                && isShrinking
+                && replica.store
+                        .getLog()
+                        .hasBytesFrom(nextIndex, replica.endpoint.capacities().creditBytes())) {
+            if (transfer == null) {
+                transfer = new BacklogTransfer(replica, name, round, session, this::startRound);
+            }
+            nextIndex = passEndIndex + 1;
+            transfer.sendRange(syncedIndex + 1, nextIndex);
+        } else {
+            closeTransfer();
+            state = isShrinking ? State.CATCHING_UP : State.CURRENT;
+            sendLoggedEntries();
+        }
     }
 
     private void sendLoggedEntries() {
         EntryLog log = replica.store.getLog();
-        while (isStreaming() && nextIndex <= log.getLastIndex() && session.isWritable()) {
+        while (isAppending() && nextIndex <= log.getLastIndex() && session.isWritable()) {
             long originNanos =
                     Objects.requireNonNullElse(unsentOriginsByIndex.remove(nextIndex), PartitionView.NO_ORIGIN);
             session.send(new PeerMessage.Append(round, nextIndex, originNanos, log.readEntry(nextIndex)));
@@ -176,6 +215,9 @@ final class BackupLink {
 
         @Override
         public void onWritable() {
+            if (transfer != null) {
+                transfer.onWritable();
+            }
             sendLoggedEntries();
         }
 

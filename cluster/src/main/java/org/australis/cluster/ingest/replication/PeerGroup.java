@@ -26,6 +26,7 @@ final class PeerGroup {
     private static final class Peer {
         private final PeerSession session;
         private long lastHeardNanos;
+        private long inboundQueueNanos;
         private @Nullable Session inboundSession;
         private PeerMessage.@Nullable Heartbeat lastHeartbeat;
 
@@ -71,6 +72,12 @@ final class PeerGroup {
     long getFrameAgeNanos(String name) {
         Peer peer = peers.get(name);
         return peer == null || peer.inboundSession == null ? Long.MAX_VALUE : peer.inboundSession.getFrameAgeNanos();
+    }
+
+    /** Returns the queuing delay of live frames from this node to a member, as of its last heartbeat. */
+    long getLiveQueueNanos(String name) {
+        Peer peer = peers.get(name);
+        return peer == null || peer.lastHeartbeat == null ? 0 : peer.lastHeartbeat.queueNanos();
     }
 
     /** Returns the longer silence of the two directions. In a one-way split, a member is heard but does not hear. */
@@ -159,6 +166,7 @@ final class PeerGroup {
         if (peer != null) {
             peer.lastHeartbeat = heartbeat;
             peer.inboundSession = session;
+            peer.inboundQueueNanos = Math.max(0, session.getFrameAgeNanos() - session.getRoundTripNanos() / 2);
             clocks.recordClock(name, heartbeat.wallNanos());
         }
         replica.store.getView().recordSourceActivity(heartbeat.activeStreams(), 0);
@@ -190,6 +198,7 @@ final class PeerGroup {
                     replica.syncMonitor.getSyncNanos(now),
                     replica.syncMonitor.getLagNanos(now),
                     measureSilence(peer),
+                    peer.inboundQueueNanos,
                     replica.endpoint.environment().clock().wallNanos(),
                     activeStreams));
         }

@@ -28,7 +28,8 @@ sealed interface PeerMessage {
         FETCH_HISTORY,
         HISTORY_START,
         HISTORY_ENTRY,
-        HISTORY_ABSENT
+        HISTORY_ABSENT,
+        BLOCK
     }
 
     /** One handshake of a primary with a backup, and the messages that follow it. */
@@ -57,6 +58,7 @@ sealed interface PeerMessage {
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
+                        reader.readVarLong(),
                         reader.readLong(),
                         StreamSets.read(reader));
             case OFFER -> new Offer(reader.readLong(), EncodedEntry.decode(reader.readBytes()));
@@ -76,6 +78,7 @@ sealed interface PeerMessage {
                         reader.readVarLong(),
                         reader.readLong(),
                         EncodedEntry.decode(reader.readBytes()));
+            case BLOCK -> new Block(Round.read(reader), EntryBlock.read(reader));
             case ACKNOWLEDGE -> new Acknowledge(Round.read(reader), reader.readVarLong(), reader.readVarLong());
             case COMMIT -> new Commit(Round.read(reader), reader.readVarLong());
             case FETCH_HISTORY -> new FetchHistory(reader.readVarLong(), LogPosition.read(reader));
@@ -100,6 +103,7 @@ sealed interface PeerMessage {
      * @param syncNanos the sender's {@link SyncMonitor#getSyncNanos}
      * @param lagNanos the sender's {@link SyncMonitor#getLagNanos}
      * @param silenceNanos the time since the sender's last message from the receiver
+     * @param queueNanos the queuing delay of the receiver's last heartbeat on its way to the sender
      */
     record Heartbeat(
             LogPosition committed,
@@ -108,6 +112,7 @@ sealed interface PeerMessage {
             long syncNanos,
             long lagNanos,
             long silenceNanos,
+            long queueNanos,
             long wallNanos,
             BitSet activeStreams)
             implements PeerMessage {
@@ -120,6 +125,7 @@ sealed interface PeerMessage {
             writer.writeVarLong(syncNanos);
             writer.writeVarLong(lagNanos);
             writer.writeVarLong(silenceNanos);
+            writer.writeVarLong(queueNanos);
             writer.writeLong(wallNanos);
             StreamSets.write(writer, activeStreams);
         }
@@ -188,6 +194,15 @@ sealed interface PeerMessage {
             writer.writeVarLong(index);
             writer.writeLong(originNanos);
             writer.writeBytes(entry.bytes());
+        }
+    }
+
+    /** Entries of a backlog. Blocks may arrive in any order, and no {@link Append} follows before all are acknowledged. */
+    record Block(Round round, EntryBlock entries) implements PeerMessage {
+        @Override
+        public void write(WireWriter writer) {
+            round.writeHeader(writer, Type.BLOCK);
+            entries.write(writer);
         }
     }
 

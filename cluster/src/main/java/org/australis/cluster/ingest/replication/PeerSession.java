@@ -1,5 +1,6 @@
 package org.australis.cluster.ingest.replication;
 
+import java.util.function.Function;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.session.Service;
 import org.australis.protocol.session.Session;
@@ -24,9 +25,25 @@ final class PeerSession implements SessionHandler {
     private final Session session;
 
     PeerSession(Replica replica, String peer, TrafficClass trafficClass, Handler handler) {
+        this(
+                replica,
+                handler,
+                self -> replica.endpoint.messenger().connect(peer, Service.INGEST_REPLICATION, trafficClass, self));
+    }
+
+    private PeerSession(Replica replica, Handler handler, Function<SessionHandler, Session> connector) {
         this.replica = replica;
         this.handler = handler;
-        session = replica.endpoint.messenger().connect(peer, Service.INGEST_REPLICATION, trafficClass, this);
+        session = connector.apply(this);
+    }
+
+    static PeerSession connectStripe(Replica replica, String peer, int stripeIndex, Handler handler) {
+        return new PeerSession(
+                replica,
+                handler,
+                self -> replica.endpoint
+                        .messenger()
+                        .connectStripe(peer, Service.INGEST_REPLICATION, stripeIndex, self));
     }
 
     boolean isOpen() {

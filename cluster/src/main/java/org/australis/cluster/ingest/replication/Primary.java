@@ -98,6 +98,10 @@ public final class Primary {
         return replica.store.getCommitted().getLastIndex() >= confirmationIndex;
     }
 
+    void adjustStripes() {
+        backups.forEach(BackupLink::adjustStripes);
+    }
+
     void close() {
         closed = true;
         backups.forEach(BackupLink::close);
