@@ -1,6 +1,6 @@
--- From raw hits to an alert for a new source, in eight stages.
+-- From raw hits to an alert for a new source, in eight steps. Steps 1 to 3 share a stage, since the veto reads the hits again.
 -- A row has the values of the brightest site, so a later, brighter site changes all of them. The key's tolerances make
--- both rows one alert. They are twice those of stage 4, since two sites can lie on opposite sides of a third.
+-- both rows one alert. They are twice those of step 4, since two sites can lie on opposite sides of a third.
 CREATE QUERY full_alert WITH (max_delay = '3s', placement = 'staged',
                               key = 'ts WITHIN 86ms, dm WITHIN 10, (ra, dec) WITHIN 1deg') AS
 WITH

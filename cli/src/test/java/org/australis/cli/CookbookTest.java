@@ -124,8 +124,8 @@ class CookbookTest {
                         .isEqualTo(Files.readString(outputDirectory.resolve(query + ".csv")));
             }
             assertThat(runOnCluster(path, "sql", "-e", "EXPLAIN full_alert"))
-                    .contains("stage 8:")
-                    .doesNotContain("stage 9:");
+                    .contains("stage 6:")
+                    .doesNotContain("stage 7:");
 
             runOnCluster(path, "sql", "-e", """
                     CREATE QUERY late WITH (start = '2026-01-31 13:05:00') AS

@@ -122,3 +122,14 @@ CREATE QUERY real_values AS
 WITH reals AS (SELECT window_end, k, CAST(x / 3 AS REAL) AS y FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND)))
 SELECT window_end, y, y * y + 1, y / 7, y + 1e-3, -y, COALESCE(y, 0.5), y IN (0.25, 1), CAST('0.1' AS REAL), SUM(y), MAX(y - k)
 FROM reals GROUP BY window_end, y;
+
+CREATE QUERY filtered_aggregates_with_shared_panes AS
+SELECT l.*, s.* FROM (
+  SELECT window_end, k, COUNT(x), ARRAY_AGG(tag ORDER BY x DESC, k NULLS LAST, tag), ARRAY_AGG(DISTINCT beam ORDER BY beam),
+         ARG_MIN(beam, x * 100 + beam), MAX(ts), MIN(tag), SUM(DISTINCT x)
+  FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '300' MILLISECOND, INTERVAL '1500' MILLISECOND))
+  WHERE x > 2 AND site <> 1 GROUP BY window_end, k) l
+LEFT JOIN (
+  SELECT window_end, k, COUNT(*), SUM(x), MIN(tag), SUM(beam)
+  FROM TABLE(CUMULATE(TABLE a, DESCRIPTOR(ts), INTERVAL '200' MILLISECOND, INTERVAL '2' SECOND))
+  WHERE tag <> 'low' AND site <> 1 GROUP BY window_end, k) s ON l.window_end = s.window_end AND l.k = s.k;

@@ -10,7 +10,12 @@ public final class Monotonicity {
         return Stream.concat(plan.scans().stream(), plan.stages().stream()).allMatch(step -> isMonotonic(step.root()));
     }
 
-    private static boolean isMonotonic(PlanNode node) {
+    /** Returns whether more rows on the right side of {@code join} only add rows to its output. */
+    static boolean isMonotonicJoin(PlanNode.IntervalJoin join) {
+        return (join.type() == JoinType.INNER || join.type() == JoinType.SEMI) && join.limit() == null;
+    }
+
+    static boolean isMonotonic(PlanNode node) {
         return switch (node) {
             case PlanNode.Input _ -> true;
             case PlanNode.Calc calc -> isMonotonic(calc.input());
@@ -18,10 +23,7 @@ public final class Monotonicity {
             case PlanNode.ReferenceJoin join -> isMonotonic(join.input());
             case PlanNode.Union union -> union.inputs().stream().allMatch(Monotonicity::isMonotonic);
             case PlanNode.IntervalJoin join ->
-                (join.type() == JoinType.INNER || join.type() == JoinType.SEMI)
-                        && join.limit() == null
-                        && isMonotonic(join.left())
-                        && isMonotonic(join.right());
+                isMonotonicJoin(join) && isMonotonic(join.left()) && isMonotonic(join.right());
             default -> false;
         };
     }

@@ -23,16 +23,28 @@ public record QueryPlan(
      * then. Only the output from {@code queryStart} on is the result.
      */
     public long computeInputStart(StageInput step, long queryStart) {
-        return readsVersions(step) ? Timestamps.BEGINNING : Timestamps.subtract(queryStart, startLookback);
+        boolean hasVersions = step.scan()
+                ? stages.stream()
+                        .anyMatch(
+                                stage -> streamVersionScans(stage, stage.root()).anyMatch(step::equals))
+                : readsVersions(step);
+        return hasVersions ? Timestamps.BEGINNING : Timestamps.subtract(queryStart, startLookback);
     }
 
-    /** Returns whether a step is a stage with a {@link PlanNode.TemporalJoin}, or the scan of that join's right side. */
+    /** Returns whether a step is a stage with a {@link PlanNode.TemporalJoin}, or a scan that only right sides of such joins read. */
     public boolean readsVersions(StageInput step) {
-        return step.scan()
-                ? stages.stream()
-                        .flatMap(stage -> streamVersionScans(stage, stage.root()))
-                        .anyMatch(step::equals)
-                : stages.get(step.index()).inputs().stream().anyMatch(input -> input.scan() && readsVersions(input));
+        if (!step.scan()) {
+            Stage stage = stages.get(step.index());
+            return streamVersionScans(stage, stage.root()).findAny().isPresent();
+        }
+        return stages.stream().anyMatch(stage -> {
+            long versionPathCount =
+                    streamVersionScans(stage, stage.root()).filter(step::equals).count();
+            return versionPathCount > 0
+                    && versionPathCount
+                            == Forks.countPaths(stage.root())
+                                    .getOrDefault(stage.inputs().indexOf(step), 0);
+        });
     }
 
     private static Stream<StageInput> streamVersionScans(Stage stage, PlanNode node) {

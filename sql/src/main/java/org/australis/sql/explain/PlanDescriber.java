@@ -2,15 +2,22 @@ package org.australis.sql.explain;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.Forks;
+import org.australis.engine.plan.Monotonicity;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.QueryPlan;
 
 /** Describes a plan for EXPLAIN. Scans and stages are numbered from 1. */
 public final class PlanDescriber {
     private static final String INDENT = "  ";
+
+    private static final String FORK_LINE = INDENT
+            + "fork: all paths from %s run in this stage, whatever the placement; parallelism applies only to a key that they share";
 
     private PlanDescriber() {}
 
@@ -46,7 +53,26 @@ public final class PlanDescriber {
         List<String> producers = stage.inputs().stream()
                 .map(input -> (input.scan() ? "scan " : "stage ") + (input.index() + 1))
                 .toList();
-        return describeStep("stage " + (index + 1) + ": partitions: " + stage.partitionCount(), stage, producers);
+        List<String> lines =
+                describeStep("stage " + (index + 1) + ": partitions: " + stage.partitionCount(), stage, producers);
+        if (!Monotonicity.isMonotonic(plan)) {
+            lines.addAll(
+                    1,
+                    streamForkedPorts(stage.root())
+                            .distinct()
+                            .map(port -> FORK_LINE.formatted(producers.get(port)))
+                            .toList());
+        }
+        return lines;
+    }
+
+    /** Returns the ports with several paths to a rejoin at or below {@code node}. */
+    private static Stream<Integer> streamForkedPorts(PlanNode node) {
+        return Forks.isRejoin(node, true)
+                ? Forks.countPaths(node).entrySet().stream()
+                        .filter(entry -> entry.getValue() > 1)
+                        .map(Map.Entry::getKey)
+                : node.inputs().stream().flatMap(PlanDescriber::streamForkedPorts);
     }
 
     private static List<String> describeStep(String heading, QueryPlan.Step step, List<String> producers) {

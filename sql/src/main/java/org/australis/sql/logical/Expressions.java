@@ -31,11 +31,13 @@ public final class Expressions {
 
     /** Returns an expression that is NULL if {@code marker} is, and otherwise {@code value}. */
     public static Expression createNullUnlessPresent(Expression value, Expression marker) {
+        return createNullUnlessTrue(value, createPredicate(ScalarFunction.IS_NOT_NULL, marker));
+    }
+
+    /** Returns an expression that is {@code value} if {@code condition} is true, and otherwise NULL. */
+    public static Expression createNullUnlessTrue(Expression value, Expression condition) {
         DataType type = value.type().withNullable(true);
-        return new Call(
-                ScalarFunction.CASE,
-                List.of(createPredicate(ScalarFunction.IS_NOT_NULL, marker), value, new Expression.Literal(null, type)),
-                type);
+        return new Call(ScalarFunction.CASE, List.of(condition, value, new Expression.Literal(null, type)), type);
     }
 
     public static List<Expression> splitConjuncts(Expression predicate) {

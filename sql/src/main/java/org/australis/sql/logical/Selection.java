@@ -3,6 +3,7 @@ package org.australis.sql.logical;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.australis.engine.plan.Expression;
+import org.australis.engine.plan.ScalarFunction;
 
 /**
  * The rows for which all {@code conjuncts} are true, and the columns computed from them. Expressions have no side
@@ -29,6 +30,31 @@ public record Selection(List<Expression> conjuncts, List<Expression> projections
 
     public Selection removeConjuncts(List<Expression> removed) {
         return new Selection(Lists.filter(conjuncts, conjunct -> !removed.contains(conjunct)), projections);
+    }
+
+    /** Returns the conjuncts that each of {@code selections} has. */
+    public static List<Expression> listCommonConjuncts(List<Selection> selections) {
+        return Lists.filter(
+                selections.getFirst().conjuncts,
+                conjunct -> selections.stream().allMatch(selection -> selection.conjuncts.contains(conjunct)));
+    }
+
+    /** Returns conjuncts that keep the rows that any of {@code selections} keeps. */
+    public static List<Expression> uniteFilters(List<Selection> selections) {
+        List<Expression> common = listCommonConjuncts(selections);
+        List<List<Expression>> remainders = selections.stream()
+                .map(selection -> selection.removeConjuncts(common).conjuncts)
+                .distinct()
+                .toList();
+        return remainders.stream().anyMatch(List::isEmpty)
+                ? common
+                : Lists.concatenate(
+                        common,
+                        List.of(Expressions.combineOperands(
+                                ScalarFunction.OR,
+                                Lists.map(
+                                        remainders,
+                                        remainder -> Expressions.combineOperands(ScalarFunction.AND, remainder)))));
     }
 
     public List<Expression> listExpressions() {

@@ -17,7 +17,7 @@ import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 
 /** The columns that an operator requests from one input: the input columns that are used, then computed operands. */
-final class InputColumns {
+public final class InputColumns {
     private final int logicalCount;
     private final List<Integer> keptIndexes;
     private final List<Expression> columns = new ArrayList<>();
@@ -29,7 +29,7 @@ final class InputColumns {
      * @param laterExpressions expressions that are evaluated on the operator's output; the input columns in them are kept
      * @param operands the operator's own operands, each of which becomes one column
      */
-    InputColumns(int logicalCount, List<Expression> laterExpressions, List<Expression> operands) {
+    public InputColumns(int logicalCount, List<Expression> laterExpressions, List<Expression> operands) {
         this.logicalCount = logicalCount;
         List<Expression> plainOperands = Lists.filter(operands, ColumnReference.class::isInstance);
         NavigableMap<Integer, ColumnReference> kept = Expressions.collectColumns(
@@ -48,7 +48,7 @@ final class InputColumns {
         return columns.size();
     }
 
-    Selection createSelection(List<Expression> conjuncts) {
+    public Selection createSelection(List<Expression> conjuncts) {
         return new Selection(conjuncts, columns);
     }
 
@@ -69,6 +69,13 @@ final class InputColumns {
 
     Expression mapExpression(Expression expression) {
         return Expressions.mapColumnIndexes(expression, this::mapOutputIndex);
+    }
+
+    /** Maps an expression over the logical input to one over these columns. A computed operand becomes its column. */
+    public Expression mapOperand(Expression expression) {
+        return expression instanceof ColumnReference || !columns.contains(expression)
+                ? mapExpression(expression)
+                : new ColumnReference(getIndex(expression), expression.type());
     }
 
     List<SortKey> createSortKeys(List<Relation.Ordering> order) {

@@ -11,7 +11,6 @@ import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
-import org.australis.engine.plan.ScalarFunction;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
@@ -134,16 +133,9 @@ final class JoinPlanner {
         if (!left.input().equals(right.input())) {
             return Lists.map(List.of(left, right), side -> planner.planRelation(side.input(), side.selection()));
         }
-        List<Expression> common =
-                Lists.filter(left.selection().conjuncts(), right.selection().conjuncts()::contains);
-        List<Selection> sides =
-                Lists.map(List.of(left, right), side -> side.selection().removeConjuncts(common));
-        List<Expression> sharedConjuncts = new ArrayList<>(common);
-        if (sides.stream().noneMatch(side -> side.conjuncts().isEmpty())) {
-            sharedConjuncts.add(Expressions.combineOperands(
-                    ScalarFunction.OR,
-                    Lists.map(sides, side -> Expressions.combineOperands(ScalarFunction.AND, side.conjuncts()))));
-        }
+        List<Selection> selections = List.of(left.selection(), right.selection());
+        List<Expression> common = Selection.listCommonConjuncts(selections);
+        List<Selection> sides = Lists.map(selections, selection -> selection.removeConjuncts(common));
         List<Expression> expressions = Lists.concatenate(
                 sides.getFirst().listExpressions(), sides.getLast().listExpressions());
         // COALESCE(a.ts, b.ts) is a time column only if it is computed within each branch of a FULL join.
@@ -152,11 +144,10 @@ final class JoinPlanner {
                 value -> left.input() instanceof Relation.Union && value.type().kind() == DataType.Kind.TIMESTAMP);
         InputColumns columns = new InputColumns(
                 left.input().getColumnCount(), Lists.filter(expressions, value -> !times.contains(value)), times);
-        UnaryOperator<Expression> remap = value -> times.contains(value)
-                ? new Expression.ColumnReference(columns.getIndex(value), value.type())
-                : columns.mapExpression(value);
-        PlanNode shared = planner.planRelation(left.input(), columns.createSelection(sharedConjuncts));
-        return Lists.map(sides, side -> applySelection(shared, side.mapExpressions(remap)));
+
+        PlanNode shared =
+                planner.planRelation(left.input(), columns.createSelection(Selection.uniteFilters(selections)));
+        return Lists.map(sides, side -> applySelection(shared, side.mapExpressions(columns::mapOperand)));
     }
 
     /** Returns the narrowest interval that the stated ones and the relations within each input imply together. */

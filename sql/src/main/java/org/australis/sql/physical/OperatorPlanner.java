@@ -119,7 +119,7 @@ public final class OperatorPlanner {
     }
 
     /** Returns {@code input} with the selection applied, or {@code input} itself if the selection changes nothing. */
-    static PlanNode applySelection(PlanNode input, Selection selection) {
+    public static PlanNode applySelection(PlanNode input, Selection selection) {
         Schema schema = input.schema();
         List<Integer> indexes = Lists.map(
                 selection.projections(),

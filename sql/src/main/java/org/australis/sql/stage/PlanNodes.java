@@ -3,6 +3,7 @@ package org.australis.sql.stage;
 import java.util.List;
 import java.util.stream.Stream;
 import org.australis.engine.plan.PlanNode;
+import org.australis.sql.logical.Selection;
 import org.jspecify.annotations.Nullable;
 
 /** Structural operations on physical operators. */
@@ -23,6 +24,10 @@ final class PlanNodes {
 
     static boolean isScan(PlanNode node) {
         return skipRowWise(node) instanceof PlanNode.Input;
+    }
+
+    static Selection getSelection(PlanNode.Calc calc) {
+        return new Selection(calc.predicate() == null ? List.of() : List.of(calc.predicate()), calc.projections());
     }
 
     /** Returns the plan that both inputs of a self-join select from, or null. */

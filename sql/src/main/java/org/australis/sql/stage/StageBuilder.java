@@ -17,12 +17,14 @@ import org.australis.sql.time.TimeAnalysis;
 
 /**
  * Builds one stage from its last operator downward. Row-wise operators run in the step that produces their input, so
- * rows are filtered before they cross the network. Key lists are empty throughout an unpartitioned stage.
+ * rows are filtered before they cross the network. Key lists are empty throughout an unpartitioned stage. A
+ * {@link Rejoin} is never divided, whatever the options.
  */
 final class StageBuilder {
     private final StagePlanner planner;
     private final PlannerOptions options;
     private final TimeAnalysis times;
+    private final ForkConstraints forks;
     private final List<QueryPlan.StageInput> ports = new ArrayList<>();
     private final Map<Request, Subtree> attachedInputs = new HashMap<>();
     private boolean isPartitioned;
@@ -32,10 +34,11 @@ final class StageBuilder {
 
     private record Request(PlanNode node, List<Integer> keys) {}
 
-    StageBuilder(StagePlanner planner, PlannerOptions options, TimeAnalysis times) {
+    StageBuilder(StagePlanner planner, PlannerOptions options, TimeAnalysis times, ForkConstraints forks) {
         this.planner = planner;
         this.options = options;
         this.times = times;
+        this.forks = forks;
     }
 
     QueryPlan.Stage buildStage(PlanNode node, List<Integer> outputKeys) {
@@ -56,25 +59,23 @@ final class StageBuilder {
     }
 
     private List<Integer> choosePartitionKeys(PlanNode node) {
-        return options.parallelism() > 1 ? Partitioning.chooseKeys(node) : List.of();
+        return options.parallelism() > 1
+                ? Lists.filter(Partitioning.chooseKeys(node), key -> forks.allowsPartitionKey(node, key))
+                : List.of();
     }
 
     /** Places an operator in this stage, with its output partitioned on {@code keys}. */
     private Subtree includeOperator(PlanNode node, List<Integer> keys) {
+        Rejoin rejoin = forks.findRejoin(node);
+        if (rejoin != null) {
+            return includeRejoin(rejoin, keys);
+        }
         List<List<Integer>> inputKeys = Objects.requireNonNull(Partitioning.traceKeys(node, keys));
         if (node instanceof PlanNode.WindowAggregate aggregate && PlanNodes.isScan(aggregate.input())) {
             return splitAggregate(aggregate, inputKeys.getFirst());
         }
         if (node instanceof PlanNode.TopN topN && PlanNodes.isScan(topN.input())) {
             return splitTopN(topN, inputKeys.getFirst());
-        }
-        if (node instanceof PlanNode.TemporalJoin join) {
-            // The versions have their own start and set no deadline, so no other operator may share their scan.
-            Subtree left = attachInput(join.left(), inputKeys.getFirst());
-            PlanNode versions = addPort(
-                    planner.addScan(join.right(), 0, inputKeys.getLast()),
-                    join.right().schema());
-            return stackOperator(join, List.of(left, new Subtree(versions, 0)));
         }
         PlanNode shared = PlanNodes.findSharedInput(node);
         List<Integer> sharedKeys = Partitioning.traceSharedKeys(node, keys);
@@ -92,6 +93,18 @@ final class StageBuilder {
                         index -> attachInput(node.inputs().get(index), inputKeys.get(index))));
     }
 
+    private Subtree includeRejoin(Rejoin rejoin, List<Integer> keys) {
+        Map<PlanNode, List<Integer>> keysByInput = Objects.requireNonNull(rejoin.traceKeys(keys));
+        Map<PlanNode, Subtree> leaves = new HashMap<>();
+        for (PlanNode input : rejoin.inputs()) {
+            List<Integer> inputKeys = Objects.requireNonNull(keysByInput.get(input));
+            SharedPanes panes = SharedPanes.findForInput(rejoin, input);
+            leaves.putAll(
+                    panes == null ? Map.of(input, attachInput(input, inputKeys)) : splitAggregates(panes, inputKeys));
+        }
+        return stackOperators(rejoin.root(), leaves);
+    }
+
     /** Computes an input in this stage if possible, and otherwise reads it through a port. Equal inputs share one port. */
     private Subtree attachInput(PlanNode node, List<Integer> keys) {
         Request request = new Request(node, keys);
@@ -107,7 +120,7 @@ final class StageBuilder {
 
     private boolean canInclude(PlanNode node, List<Integer> keys) {
         List<List<Integer>> inputKeys = Partitioning.traceKeys(node, keys);
-        if (inputKeys == null || node instanceof PlanNode.Input) {
+        if (inputKeys == null || node instanceof PlanNode.Input || !forks.keepsRejoinWhole(node, keys)) {
             return false;
         }
         if (PlanNodes.isRowWise(node)) {
@@ -132,6 +145,19 @@ final class StageBuilder {
                 finalLookback);
     }
 
+    /** As {@link #splitAggregate}, for aggregates that read one scan. Returns the subtree of each. */
+    private Map<PlanNode, Subtree> splitAggregates(SharedPanes panes, List<Integer> scanKeys) {
+        PlanNode.WindowAggregate partial = panes.getPartial();
+        QueryPlan.StageInput scan =
+                planner.addScan(partial, times.computeLookback(partial), Lists.map(scanKeys, panes::mapScanKey));
+        PlanNode port = addPort(scan, partial.schema());
+        Map<PlanNode, Subtree> subtrees = new HashMap<>();
+        panes.createFinalPhases(port)
+                .forEach((aggregate, finalPhase) ->
+                        subtrees.put(aggregate, new Subtree(finalPhase, aggregate.size() - partial.size())));
+        return subtrees;
+    }
+
     /** Each region sends its own first rows. They all arrive at the partition's result time. */
     private Subtree splitTopN(PlanNode.TopN topN, List<Integer> keys) {
         PlanNode partial = new PlanNode.TopN(
@@ -143,6 +169,14 @@ final class StageBuilder {
     private PlanNode addPort(QueryPlan.StageInput producer, Schema schema) {
         ports.add(producer);
         return new PlanNode.Input(ports.size() - 1, schema);
+    }
+
+    /** Places the operators from {@code node} down to the keys of {@code leaves} in this stage. */
+    private Subtree stackOperators(PlanNode node, Map<PlanNode, Subtree> leaves) {
+        Subtree leaf = leaves.get(node);
+        return leaf != null
+                ? leaf
+                : stackOperator(node, Lists.map(node.inputs(), input -> stackOperators(input, leaves)));
     }
 
     private Subtree stackOperator(PlanNode node, List<Subtree> inputs) {

@@ -13,18 +13,21 @@ import org.australis.sql.statement.PlannerOptions;
 public final class StagePlanner {
     private final OperatorTree tree;
     private final PlannerOptions options;
+    private final ForkConstraints forks;
     private final List<QueryPlan.Scan> scans = new ArrayList<>();
     private final List<QueryPlan.Stage> stages = new ArrayList<>();
 
-    private StagePlanner(OperatorTree tree, PlannerOptions options) {
+    private StagePlanner(OperatorTree tree, PlannerOptions options, ForkConstraints forks) {
         this.tree = tree;
         this.options = options;
+        this.forks = forks;
     }
 
     public static QueryPlan planStages(OperatorTree tree, Schema schema, PlannerOptions options) {
-        StagePlanner planner = new StagePlanner(tree, options);
         StartPlanner start = new StartPlanner(tree);
-        QueryPlan.StageInput last = planner.addProducer(start.getRoot(), List.of());
+        PlanNode root = ForkRewriter.rewriteTree(start.getRoot());
+        StagePlanner planner = new StagePlanner(tree, options, new ForkConstraints(root));
+        QueryPlan.StageInput last = planner.addProducer(root, List.of());
         if (last.scan() || planner.stages.getLast().partitionCount() > 1) {
             PlanNode merge = new PlanNode.Input(0, tree.root().schema());
             planner.stages.add(new QueryPlan.Stage(List.of(last), merge, 1, 0, List.of()));
@@ -42,7 +45,7 @@ public final class StagePlanner {
         if (PlanNodes.isScan(node)) {
             return addScan(node, 0, outputKeys);
         }
-        QueryPlan.Stage stage = new StageBuilder(this, options, tree.times()).buildStage(node, outputKeys);
+        QueryPlan.Stage stage = new StageBuilder(this, options, tree.times(), forks).buildStage(node, outputKeys);
         stages.add(stage);
         return new QueryPlan.StageInput(false, stages.size() - 1);
     }
