@@ -30,6 +30,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [fail-stop](fail-stop.md) | Stopping after an escaped exception |
 | [failed-queries](failed-queries.md) | Failed replicas, lost state, and continuing without a gap |
 | [file-input](file-input.md) | File input |
+| [fork-and-rejoin](fork-and-rejoin.md) | A forked table is read once |
 | [freshness-check](freshness-check.md) | Checking freshness |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
 | [highest-rate](highest-rate.md) | The highest rate of one machine |

@@ -63,7 +63,7 @@ A fragment's table is in the class comment of `Fragment`. Steps 5 and 8 remove i
 - **Incomparable versions.** Refusing a version that lacks delivered input fixes a moving split, but then rows that only that version has are
   late. Both must be delivered. Today's events cannot say that: tentative spans may not overlap, and one event may not have two rows of one
   group. So step 7 changes the event protocol and the alert lifecycle, not only a tie rule.
-- **A fork and rejoin** reads one table through two scans, which can lack different spans. Labels per span and site are too coarse to detect
-  that at the join. Both branches must read one stream, which a group gives.
+- **A fork and rejoin** is now [kept in one fragment](fork-and-rejoin.md) by the planner. A stage can still combine overlapping windows from
+  different versions of its producer.
 - **A watermark on every tick** would double today's messages, since a feed has no message to carry it until its next segment. That is why
   step 1 runs ahead of the commit only after a missed deadline. With one stream per group the watermark is a field.
