@@ -60,6 +60,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
 | [overload-simulation](overload-simulation.md) | Virtual time for work, the budgets as checks, and the seeds that collapse |
 | [overload-scenarios](overload-scenarios.md) | Injecting a stalled disk, a CPU limit and a hot key |
+| [incomparable-versions](incomparable-versions.md) | Two versions of a span at a subscriber; the deletion of bridges |
 | [partial-views](partial-views.md) | Replicas with different views |
 | [pauses-and-holes](pauses-and-holes.md) | The agent through a pause, and holes after a restore |
 | [peer-comparison](peer-comparison.md) | Comparing with Flink, Jet and a hand-written loop |

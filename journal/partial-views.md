@@ -1,5 +1,7 @@
 # Replicas with different views
 
+Bridges and the single version per span have since been [replaced](incomparable-versions.md).
+
 ## Problem
 
 In a non-transitive split, replica 1 reaches only site A, replica 2 only site B, and the subscriber reaches both. Both streams

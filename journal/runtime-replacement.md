@@ -56,13 +56,10 @@ A fragment's table is in the class comment of `Fragment`. Steps 5 and 8 remove i
 5. No copy of a fragment starts because another is late.
 6. A subscriber undoes a tentative version only for one with a superset of its input.
 
-1 to 3 hold today, and 4 holds while input is complete. 5 and 6 do not.
+1 to 3 hold today, and 4 holds while input is complete. 6 [holds](incomparable-versions.md) for input compared by site. 5 does not.
 
 ## What the planned steps must solve
 
-- **Incomparable versions.** Refusing a version that lacks delivered input fixes a moving split, but then rows that only that version has are
-  late. Both must be delivered. Today's events cannot say that: tentative spans may not overlap, and one event may not have two rows of one
-  group. So step 7 changes the event protocol and the alert lifecycle, not only a tie rule.
 - **A fork and rejoin** is now [kept in one fragment](fork-and-rejoin.md) by the planner. A stage can still combine overlapping windows from
   different versions of its producer.
 - **A watermark on every tick** would double today's messages, since a feed has no message to carry it until its next segment. That is why

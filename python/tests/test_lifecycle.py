@@ -11,8 +11,9 @@ from typing import Any
 import pytest
 from local_cluster import REPOSITORY
 
-from australis import Alert, AustralisError, Column, QueryDescription, _lifecycle
+from australis import Alert, AustralisError, Column, QueryDescription, Tentative, _lifecycle
 from australis._alert_store import AlertStore
+from australis._events import decode_event
 from australis._time import format_time
 
 CASES = json.loads((REPOSITORY / "client/src/test/resources/lifecycle-cases.json").read_text())["cases"]
@@ -21,6 +22,17 @@ DELAY_NANOSECONDS = 30 * 10**9
 
 
 def parse_event(text: str) -> dict[str, Any]:
+    if " | " in text:
+        events = [parse_event(part) for part in text.split(" | ")]
+        union = sorted({json.dumps(row) for event in events for row in event["rows"]})
+        versions = [
+            {
+                "row_indexes": [union.index(json.dumps(row)) for row in event["rows"]],
+                "missing": [{"region": f"r{index}"}],
+            }
+            for index, event in enumerate(events)
+        ]
+        return events[0] | {"rows": [json.loads(row) for row in union], "versions": versions, "missing": []}
     event_type, start, end = text.split()[:3]
     rows = [
         {"id": key.encode().hex().zfill(16), "time": format_seconds(time), "values": {"name": key, "snr": int(value)}}
@@ -64,6 +76,18 @@ def test_interruption_repeats_a_confirmation_but_no_new_alert(
     with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
         assert [format_alert(alert) for alert in store.deliver_pending()] == expected[resume_index:]
         assert store.frontier == 10 * 10**9
+
+
+def test_each_version_names_what_it_lacks() -> None:
+    event = parse_event("tentative 0 10 a@1=5 | tentative 0 10 a@1=5 b@2=6")
+    with closing(AlertStore(None, QUERY, 0)) as store:
+        assert [alert.missing[0]["region"] for alert in store.deliver_event(event, 0)] == ["r0", "r1"]
+    decoded = decode_event(QUERY.columns, event)
+    assert isinstance(decoded, Tentative)
+    assert [(version.rows, version.missing[0]["region"]) for version in decoded.versions] == [
+        (decoded.rows[:1], "r0"),
+        (decoded.rows, "r1"),
+    ]
 
 
 def test_only_the_most_recent_ids_are_stored(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -2,7 +2,7 @@
 
 from australis._client import Client, SqlResult, connect
 from australis._errors import AustralisError
-from australis._events import Alert, Event, MissingInput, Row, Stable, Status, Tentative, Undo
+from australis._events import Alert, Event, MissingInput, Row, Stable, Status, Tentative, Undo, Version
 from australis._schema import Column, KeyTolerance, QueryDescription, TableDescription
 from australis._writer import Writer
 
@@ -22,6 +22,7 @@ __all__ = [
     "TableDescription",
     "Tentative",
     "Undo",
+    "Version",
     "Writer",
     "connect",
 ]

@@ -76,12 +76,12 @@ class AlertStore:
     def _deliver_batch(self, batch: JsonObject, acknowledged_count: int) -> Iterator[Alert]:
         changes = batch["changes"][acknowledged_count:]
         rows = decode_rows(self._query.columns, [row for _, row in changes])
-        for count, ((change_type, _), fields) in enumerate(zip(changes, rows, strict=True), acknowledged_count + 1):
+        for count, ((change_type, row), fields) in enumerate(zip(changes, rows, strict=True), acknowledged_count + 1):
             if self._state_file and change_type == "new":
                 self._database.execute("PRAGMA synchronous = FULL")
                 self._acknowledge_changes(count)
                 self._database.execute("PRAGMA synchronous = NORMAL")
-            yield Alert(*fields, change_type, batch["stable"], batch["missing"])
+            yield Alert(*fields, change_type, batch["stable"], row.get("missing", batch["missing"]))
             if self._state_file and change_type != "new":
                 self._acknowledge_changes(count)
 

@@ -1,6 +1,7 @@
 """The values that subscriptions yield. A span is `[start, end)`; None is the beginning or the end of time."""
 
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from itertools import starmap
 from typing import Any, Literal, NotRequired, TypedDict
 
@@ -50,13 +51,22 @@ class Stable:
 
 
 @dataclass(frozen=True)
+class Version:
+    """The result of a span over the input of one replica."""
+
+    rows: list[Row]
+    missing: list[MissingInput]
+
+
+@dataclass(frozen=True)
 class Tentative:
-    """Rows over the input that has arrived."""
+    """Rows over the input that has arrived. `rows` and `missing` are the unions over `versions`."""
 
     start: pd.Timestamp | None
     end: pd.Timestamp | None
     rows: list[Row]
     missing: list[MissingInput]
+    versions: list[Version] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -82,8 +92,18 @@ def decode_event(columns: list[Column], event: JsonObject) -> Event:
     """Convert an event of the HTTP API."""
     if event["type"] == "status":
         return Status(event["state"], event["missing"])
-    start, end = (None if event[field] is None else pd.Timestamp(event[field]) for field in ("from", "to"))
+    start, end = (None if event[name] is None else pd.Timestamp(event[name]) for name in ("from", "to"))
     if event["type"] == "undo":
         return Undo(start, end)
     rows = list(starmap(Row, decode_rows(columns, event["rows"])))
-    return Stable(start, end, rows) if event["type"] == "stable" else Tentative(start, end, rows, event["missing"])
+    if event["type"] == "stable":
+        return Stable(start, end, rows)
+    versions = [Version([rows[index] for index in indexes], missing) for indexes, missing in list_versions(event)]
+    return Tentative(start, end, rows, event["missing"], versions)
+
+
+def list_versions(event: JsonObject) -> list[tuple[Sequence[int], list[MissingInput]]]:
+    """Return the row indexes and the missing input of each version of a tentative event, oldest first."""
+    if "versions" not in event:
+        return [(range(len(event["rows"])), event.get("missing", []))]
+    return [(version["row_indexes"], version["missing"]) for version in event["versions"]]

@@ -8,7 +8,7 @@ import sqlite3
 from collections import OrderedDict
 from collections.abc import Iterable
 
-from australis._events import AlertType
+from australis._events import AlertType, list_versions
 from australis._matcher import Matcher
 from australis._schema import JsonObject, QueryDescription
 from australis._time import BEGINNING, END, convert_to_nanoseconds, parse_times
@@ -64,6 +64,7 @@ class Lifecycle:
         return changes
 
     def apply_tentative(self, event: JsonObject) -> list[Change]:
+        """Return the changes. If the event has several versions, a change's row has the `missing` of its version."""
         span = [convert_to_nanoseconds(event["from"], BEGINNING), convert_to_nanoseconds(event["to"], END)]
         replaced = self._database.execute(
             "SELECT id FROM tentative_rows WHERE time >= ? AND time < ? ORDER BY time, id", span
@@ -72,9 +73,19 @@ class Lifecycle:
         rows = self._matcher.assign_ids(event["rows"])
         times = parse_times([row["time"] for row in rows]).astype("int64").tolist()
         added = [(_parse_id(row), time, json.dumps(row)) for row, time in zip(rows, times, strict=True)]
-        self._database.executemany("REPLACE INTO tentative_rows VALUES (?, ?, ?)", added)
+        # The oldest version is added last, so that an alert keeps its row when an incomparable version arrives.
+        missing_by_key = {}
+        for row_indexes, missing in reversed(list_versions(event)):
+            version_rows = [added[index] for index in row_indexes]
+            self._database.executemany("REPLACE INTO tentative_rows VALUES (?, ?, ?)", version_rows)
+            if "versions" in event:
+                missing_by_key.update({(rows[index]["id"], rows[index]["time"]): missing for index in row_indexes})
         affected_ids = dict.fromkeys(fields[0] for fields in replaced + added)
-        return [change for alert_id in affected_ids if (change := self._update_open_alert(alert_id))]
+        changes = [change for alert_id in affected_ids if (change := self._update_open_alert(alert_id))]
+        for _, row in changes:
+            if (row["id"], row["time"]) in missing_by_key:
+                row["missing"] = missing_by_key[row["id"], row["time"]]
+        return changes
 
     def _update_open_alert(self, alert_id: int) -> Change | None:
         latest = self._database.execute(

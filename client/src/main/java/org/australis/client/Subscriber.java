@@ -104,7 +104,11 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         return EVENT_OVERHEAD_BYTES
                 + switch (event) {
                     case QueryEvent.Stable stable -> stable.rows().estimateBytes();
-                    case QueryEvent.Tentative tentative -> tentative.rows().estimateBytes();
+                    case QueryEvent.Tentative tentative ->
+                        tentative.rows().estimateBytes()
+                                * (tentative.versions().size() == 1
+                                        ? 1
+                                        : 1 + tentative.versions().size());
                     case QueryEvent.Undo _, QueryEvent.Status _ -> 0;
                 };
     }

@@ -51,6 +51,9 @@ public final class EventJsonWriter {
                 writeSpan("tentative", tentative.from(), tentative.to());
                 writeRows(tentative.rows());
                 JsonFields.writeMissing(generator, tentative.missing());
+                if (tentative.versions().size() > 1) {
+                    writeVersions(tentative);
+                }
             }
             case QueryEvent.Undo undo -> writeSpan("undo", undo.from(), undo.to());
             case QueryEvent.Status status -> {
@@ -94,6 +97,22 @@ public final class EventJsonWriter {
         generator.writeStringField("type", type);
         JsonFields.writeTimestamp(generator, "from", from);
         JsonFields.writeTimestamp(generator, "to", to);
+    }
+
+    private void writeVersions(QueryEvent.Tentative event) throws IOException {
+        List<List<Integer>> rowIndexesByVersion = event.listRowIndexesByVersion();
+        generator.writeArrayFieldStart("versions");
+        for (int index = 0; index < event.versions().size(); index++) {
+            generator.writeStartObject();
+            generator.writeArrayFieldStart("row_indexes");
+            for (int rowIndex : rowIndexesByVersion.get(index)) {
+                generator.writeNumber(rowIndex);
+            }
+            generator.writeEndArray();
+            JsonFields.writeMissing(generator, event.versions().get(index).missing());
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
     }
 
     private void writeRows(Batch rows) throws IOException {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -17,6 +18,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,9 +170,16 @@ public final class AlertLifecycle {
                             + " tentative rows await correction; subscribe to events instead of changes");
         }
         LongSet affectedIds = tentativeRows.removeSpan(event.from(), event.to());
-        for (AlertRow row : identifyRows(event.rows())) {
-            tentativeRows.addRow(row);
-            affectedIds.add(row.id());
+        List<AlertRow> rows = identifyRows(event.rows());
+        rows.forEach(row -> affectedIds.add(row.id()));
+        // The oldest version is added last, so that an alert keeps its row when an incomparable version arrives.
+        IdentityHashMap<AlertRow, List<MissingInput>> missingByRow = new IdentityHashMap<>();
+        List<List<Integer>> rowIndexesByVersion = event.listRowIndexesByVersion();
+        for (int index = event.versions().size() - 1; index >= 0; index--) {
+            for (int rowIndex : rowIndexesByVersion.get(index)) {
+                tentativeRows.addRow(rows.get(rowIndex));
+                missingByRow.put(rows.get(rowIndex), event.versions().get(index).missing());
+            }
         }
         List<AlertChange> changes = new ArrayList<>();
         for (long id : affectedIds) {
@@ -184,7 +193,10 @@ public final class AlertLifecycle {
                 if (previous == null || !previous.hasSameValues(row)) {
                     boolean isNew = previous == null && !closedIds.containsKey(id);
                     changes.add(new AlertChange(
-                            isNew ? AlertChange.Type.NEW : AlertChange.Type.UPDATED, row, false, event.missing()));
+                            isNew ? AlertChange.Type.NEW : AlertChange.Type.UPDATED,
+                            row,
+                            false,
+                            missingByRow.getOrDefault(row, event.missing())));
                 }
             }
         }

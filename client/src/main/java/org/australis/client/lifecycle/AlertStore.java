@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
-import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
@@ -25,7 +25,8 @@ final class AlertStore implements AutoCloseable {
         SNAPSHOT,
         STABLE,
         TENTATIVE,
-        ACKNOWLEDGEMENT
+        ACKNOWLEDGEMENT,
+        TENTATIVE_VERSIONS
     }
 
     private final ArrayDeque<AlertChange> pendingChanges = new ArrayDeque<>();
@@ -78,13 +79,12 @@ final class AlertStore implements AutoCloseable {
         }
         List<AlertChange> changes = getLifecycle().applyEvent(event, withdrawalDelayNanos);
         if (file != null && event instanceof QueryEvent.Stable stable) {
-            WireWriter writer = encodeSpan(RecordType.STABLE, stable.from(), stable.to(), stable.rows());
+            WireWriter writer = encodeSpan(RecordType.STABLE, stable.from(), stable.to());
+            BatchCodec.write(writer, stable.rows());
             writer.writeLong(withdrawalDelayNanos);
             file.appendRecord(writer);
         } else if (file != null && event instanceof QueryEvent.Tentative tentative) {
-            WireWriter writer = encodeSpan(RecordType.TENTATIVE, tentative.from(), tentative.to(), tentative.rows());
-            writer.writeBytes(Json.encode(changes.isEmpty() ? List.of() : tentative.missing()));
-            file.appendRecord(writer);
+            file.appendRecord(encodeTentative(tentative, !changes.isEmpty()));
         }
         pendingChanges.addAll(changes);
     }
@@ -135,16 +135,18 @@ final class AlertStore implements AutoCloseable {
                 QueryEvent event = new QueryEvent.Stable(reader.readLong(), reader.readLong(), BatchCodec.read(reader));
                 pendingChanges.addAll(getLifecycle().applyEvent(event, reader.readLong()));
             }
-            case TENTATIVE -> {
-                QueryEvent event = new QueryEvent.Tentative(
-                        reader.readLong(),
-                        reader.readLong(),
-                        BatchCodec.read(reader),
-                        List.of(Json.decode(reader.readBytes(), MissingInput[].class)));
-                pendingChanges.addAll(getLifecycle().applyEvent(event, 0));
-            }
+            case TENTATIVE -> replayTentative(reader.readLong(), reader.readLong(), List.of(readVersion(reader)));
+            case TENTATIVE_VERSIONS ->
+                replayTentative(reader.readLong(), reader.readLong(), reader.readList(AlertStore::readVersion));
             case ACKNOWLEDGEMENT -> removePendingChanges(reader.readInt());
         }
+    }
+
+    private void replayTentative(long from, long to, List<QueryEvent.Version> versions) {
+        if (versions.isEmpty()) {
+            throw AustralisException.corrupt("a stored tentative event has no version");
+        }
+        pendingChanges.addAll(getLifecycle().applyEvent(QueryEvent.Tentative.ofVersions(from, to, versions), 0));
     }
 
     private void removePendingChanges(int count) {
@@ -171,11 +173,32 @@ final class AlertStore implements AutoCloseable {
         return List.of(description.name(), columns, description.keyColumns(), description.keyTolerances());
     }
 
-    private static WireWriter encodeSpan(RecordType type, long from, long to, Batch rows) {
+    /** The missing input is needed only to regenerate changes. */
+    private static WireWriter encodeTentative(QueryEvent.Tentative event, boolean hasChanges) {
+        boolean hasOneVersion = event.versions().size() == 1;
+        WireWriter writer = encodeSpan(
+                hasOneVersion ? RecordType.TENTATIVE : RecordType.TENTATIVE_VERSIONS, event.from(), event.to());
+        BiConsumer<WireWriter, QueryEvent.Version> versionWriter = (target, version) -> {
+            BatchCodec.write(target, version.rows());
+            target.writeBytes(Json.encode(hasChanges ? version.missing() : List.of()));
+        };
+        if (hasOneVersion) {
+            versionWriter.accept(writer, event.versions().getFirst());
+        } else {
+            writer.writeList(event.versions(), versionWriter);
+        }
+        return writer;
+    }
+
+    private static QueryEvent.Version readVersion(WireReader reader) {
+        return new QueryEvent.Version(
+                BatchCodec.read(reader), List.of(Json.decode(reader.readBytes(), MissingInput[].class)));
+    }
+
+    private static WireWriter encodeSpan(RecordType type, long from, long to) {
         WireWriter writer = createRecord(type);
         writer.writeLong(from);
         writer.writeLong(to);
-        BatchCodec.write(writer, rows);
         return writer;
     }
 

@@ -26,6 +26,7 @@ final class EventSequencer {
 
     private final Clock clock;
     private final Feed feed;
+    private final VersionMerger merger;
     private final int stepRowCount;
     private final long holdNanos;
     private final Consumer<QueryEvent> listener;
@@ -43,9 +44,16 @@ final class EventSequencer {
     private List<MissingInput> missing = List.of();
 
     /** Creates a sequencer. {@code backlog} explains a stable segment that is delivered ahead of earlier ones. */
-    EventSequencer(Clock clock, Feed feed, long holdNanos, MissingInput backlog, Consumer<QueryEvent> listener) {
+    EventSequencer(
+            Clock clock,
+            Feed feed,
+            VersionMerger merger,
+            long holdNanos,
+            MissingInput backlog,
+            Consumer<QueryEvent> listener) {
         this.clock = clock;
         this.feed = feed;
+        this.merger = merger;
         stepRowCount = Math.ceilDiv(feed.getStepRowCount(), STEPS_PER_LANE_STEP);
         this.holdNanos = holdNanos;
         this.backlog = backlog;
@@ -92,7 +100,7 @@ final class EventSequencer {
         return timeline.findOrigin(Timestamps.subtract(newest == null ? stableFrontier : newest.to(), 1));
     }
 
-    /** Returns what the newest tentative event lacked. */
+    /** Returns what the first version of the newest tentative event lacked. Further ones arrive later, and would make the status alternate. */
     List<MissingInput> getMissing() {
         return deliveredSpans.isEmpty() ? List.of() : missing;
     }
@@ -139,25 +147,41 @@ final class EventSequencer {
 
     private void deliverTentative(Span pending, Runnable statusListener) {
         long end = feed.findStepEnd(pending.from(), pending.to(), stepRowCount);
-        pendingSpans.remove(pending.from(), end);
-        for (Segment segment : feed.read(pending.from(), end)) {
-            List<MissingInput> segmentMissing = segment.isStable()
-                    ? List.of(backlog.withSince(stableFrontier))
-                    : MissingInputs.mergeReturnedInput(segment.missing());
+        long rowCount = 0;
+        for (List<Segment> versions : merger.readVersions(pending.from(), end)) {
+            Segment first = versions.getFirst();
+            // The feed's step counts only the rows of first versions.
+            if (rowCount >= stepRowCount) {
+                end = first.from();
+                break;
+            }
+            QueryEvent.Tentative event = QueryEvent.Tentative.ofVersions(
+                    first.from(),
+                    first.to(),
+                    versions.stream().map(this::decodeVersion).toList());
+            rowCount += event.rows().rowCount();
             Span newest = deliveredSpans.findLast();
-            if (newest == null || segment.to() >= newest.to()) {
-                missing = segmentMissing;
+            if (newest == null || event.to() >= newest.to()) {
+                missing = event.versions().getFirst().missing();
             }
             boolean replacesDelivered =
-                    !deliveredSpans.intersect(segment.from(), segment.to()).isEmpty();
-            deliveredSpans.add(segment.from(), segment.to());
+                    !deliveredSpans.intersect(event.from(), event.to()).isEmpty();
+            deliveredSpans.add(event.from(), event.to());
             statusListener.run();
             if (replacesDelivered) {
-                listener.accept(new QueryEvent.Undo(segment.from(), segment.to()));
+                listener.accept(new QueryEvent.Undo(event.from(), event.to()));
             }
-            listener.accept(new QueryEvent.Tentative(
-                    segment.from(), segment.to(), RowOrder.sort(segment.decodeRows()), segmentMissing));
+            listener.accept(event);
         }
+        pendingSpans.remove(pending.from(), end);
+    }
+
+    private QueryEvent.Version decodeVersion(Segment segment) {
+        return new QueryEvent.Version(
+                RowOrder.sort(segment.decodeRows()),
+                segment.isStable()
+                        ? List.of(backlog.withSince(stableFrontier))
+                        : MissingInputs.mergeReturnedInput(segment.missing()));
     }
 
     private boolean undo(long from, long to) {

@@ -16,6 +16,7 @@ import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.Overlay;
 import org.australis.protocol.feed.Segment;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class QuerySubscription {
 
     private AdminMethods.@Nullable QueryDescription query;
     private @Nullable Feed feed;
+    private @Nullable VersionMerger merger;
     private @Nullable EventSequencer sequencer;
     private @Nullable FeedReceiver receiver;
     private AdminMethods.@Nullable QueryVersions versions;
@@ -170,10 +172,17 @@ public final class QuerySubscription {
         disconnect();
         deleteFeed();
         feed = new Feed(endpoint.storage(), spoolDirectory, start, endpoint.capacities());
+        merger = new VersionMerger(
+                feed,
+                index -> new Overlay(
+                        endpoint.storage(),
+                        spoolDirectory + "/version-" + (index + 1),
+                        endpoint.capacities().blockBytes()));
         EventSequencer previous = sequencer;
         sequencer = new EventSequencer(
                 endpoint.environment().clock(),
                 feed,
+                merger,
                 description.maxDelayNanos() / 2,
                 describeOutput(description, MissingInput.Cause.BACKLOG, start),
                 this::deliver);
@@ -190,9 +199,9 @@ public final class QuerySubscription {
                 FeedReceiver.Mode.ALL_REPLICAS,
                 new ReceiverListener());
         newReceiver.limitSpan(Objects.requireNonNull(versions).findSpan(description));
-        if (description.monotonic()) {
-            newReceiver.setMerger((segment, _) -> VersionMerger.mergeSegment(target, segment));
-        }
+        VersionMerger targetMerger = Objects.requireNonNull(merger);
+        newReceiver.setMerger(
+                (segment, isRevision) -> targetMerger.mergeSegment(segment, isRevision, description.monotonic()));
         connectNanos = endpoint.monotonicNanos();
         newReceiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         return newReceiver;
@@ -369,8 +378,8 @@ public final class QuerySubscription {
     }
 
     private void deleteFeed() {
-        if (feed != null) {
-            feed.close();
+        if (merger != null) {
+            merger.close();
             endpoint.storage().delete(spoolDirectory);
         }
     }

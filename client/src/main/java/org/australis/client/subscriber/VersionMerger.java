@@ -1,61 +1,178 @@
 package org.australis.client.subscriber;
 
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.MissingInputs;
+import org.australis.protocol.feed.MissingInputs.SetRelation;
+import org.australis.protocol.feed.Overlay;
 import org.australis.protocol.feed.Segment;
 
-/** Merges the tentative versions of a monotonic feed, in which a row that is true for some input is true for more input. */
+/**
+ * The versions of each span that a subscriber holds. The first is in the feed, and each further one in an {@link Overlay}.
+ *
+ * <p>Invariants:
+ *
+ * <ul>
+ *   <li>The sets of absent input of one span's versions are pairwise incomparable. So a complete version is the only one.
+ *   <li>A version is removed only for one that has all of its input, which takes its index.
+ *   <li>In a monotonic query, no tentative row is removed until the input is complete.
+ * </ul>
+ */
 final class VersionMerger {
-    private VersionMerger() {}
+    private final Feed feed;
+    private final IntFunction<Overlay> overlayFactory;
 
-    /** Adds the rows of {@code segment} that {@code feed} lacks, and returns the spans that have changed. */
-    static List<Span> mergeSegment(Feed feed, Segment segment) {
-        int weight = MissingInputs.weighAbsentInput(segment.missing());
-        if (weight == 0) {
-            return feed.accept(segment, false);
+    /** The overlay at index i holds version i + 1. */
+    private final List<Overlay> overlays = new ArrayList<>();
+
+    /** {@code overlayFactory} creates the overlay of an index when it is first needed. */
+    VersionMerger(Feed feed, IntFunction<Overlay> overlayFactory) {
+        this.feed = feed;
+        this.overlayFactory = overlayFactory;
+    }
+
+    /**
+     * Implements {@link SegmentMerger#mergeSegment}.
+     *
+     * @param isMonotonic whether more input only adds rows, so that a row of any version is true for all input
+     */
+    List<Span> mergeSegment(Segment segment, boolean isRevision, boolean isMonotonic) {
+        if (isComplete(segment)) {
+            List<Span> changedSpans = feed.accept(segment, isRevision);
+            for (Overlay overlay : overlays) {
+                overlay.remove(segment.from(), segment.to());
+                overlay.removeBefore(feed.getStableFrontier());
+            }
+            return changedSpans;
         }
-        List<Segment> oldSegments = feed.read(Math.max(segment.from(), feed.getStableFrontier()), segment.to());
         SpanSet changedSpans = new SpanSet();
-        feed.accept(segment, false).forEach(span -> changedSpans.add(span.from(), span.to()));
-        for (Segment old : oldSegments) {
-            int oldWeight = MissingInputs.weighAbsentInput(old.missing());
-            if (oldWeight == 0) {
-                continue;
+        for (List<Segment> versions : readVersions(Math.max(segment.from(), feed.getStableFrontier()), segment.to())) {
+            Segment incoming = segment.slice(
+                    versions.getFirst().from(), versions.getFirst().to());
+            if (!isComplete(versions.getFirst()) && mergeVersion(versions, incoming, isRevision, isMonotonic)) {
+                changedSpans.add(incoming.from(), incoming.to());
             }
-            Segment incoming = segment.slice(old.from(), old.to());
-            // A join may still lack the pairs across the two views, so the winner's list of missing input is kept.
-            Segment winner = weight < oldWeight ? incoming : old;
-            Batch winnerRows = winner.decodeRows();
-            Batch rows = uniteRows(winnerRows, (weight < oldWeight ? old : incoming).decodeRows());
-            if (rows.rowCount() > winnerRows.rowCount()) {
-                feed.store(Segment.create(old.from(), old.to(), rows, winner.missing()));
-                changedSpans.add(old.from(), old.to());
-            }
+        }
+        for (Span gap : feed.findGaps(segment.from(), segment.to())) {
+            feed.accept(segment.slice(gap.from(), gap.to()), isRevision);
+            changedSpans.add(gap.from(), gap.to());
         }
         return changedSpans.toList();
     }
 
-    /** Returns each row as often as the batch that has it more often. */
-    private static Batch uniteRows(Batch first, Batch second) {
-        if (first.isEmpty() || second.isEmpty()) {
-            return first.isEmpty() ? second : first;
+    /** Divides {@code [from, to)} into spans, and returns the versions of each, in time order. Gaps are omitted. */
+    List<List<Segment>> readVersions(long from, long to) {
+        List<List<Segment>> versionsBySpan =
+                feed.read(from, to).stream().map(List::of).toList();
+        for (Overlay overlay : overlays) {
+            List<List<Segment>> dividedSpans = new ArrayList<>();
+            versionsBySpan.forEach(versions -> addOverlayVersions(versions, overlay, dividedSpans));
+            versionsBySpan = dividedSpans;
         }
-        Map<Long, Integer> counts = new HashMap<>();
-        for (long hash : RowHash.hashRows(first)) {
-            counts.merge(hash, 1, Integer::sum);
+        return versionsBySpan;
+    }
+
+    /** Closes the feed and deletes the further versions. */
+    void close() {
+        feed.close();
+        overlays.forEach(overlay -> overlay.removeBefore(Timestamps.END));
+    }
+
+    /** Returns whether the span must be delivered again. All segments have the same span. */
+    private boolean mergeVersion(List<Segment> versions, Segment incoming, boolean isRevision, boolean isMonotonic) {
+        List<Segment> merged = new ArrayList<>();
+        List<Segment> replaced = new ArrayList<>();
+        int incomingIndex = versions.size();
+        for (int index = 0; index < versions.size(); index++) {
+            Segment old = versions.get(index);
+            SetRelation relation = MissingInputs.compareAbsentInput(incoming.missing(), old.missing());
+            if (relation == SetRelation.INCOMPARABLE) {
+                merged.add(old);
+            } else if (relation == SetRelation.SUBSET) {
+                replaced.add(old);
+                incomingIndex = Math.min(incomingIndex, index);
+            } else if (isMonotonic) {
+                // A site that both versions name may be absent from different parts of their input.
+                return updateVersion(index, old, addRows(old, List.of(incoming)));
+            } else {
+                return isRevision && relation == SetRelation.EQUAL && updateVersion(index, old, incoming);
+            }
         }
-        long[] hashes = RowHash.hashRows(second);
-        int[] addedRows = IntStream.range(0, second.rowCount())
-                .filter(row -> counts.merge(hashes[row], -1, Integer::sum) < 0)
-                .toArray();
-        return Batch.concatenate(List.of(first, second.gather(addedRows, addedRows.length)));
+        merged.add(incomingIndex, isMonotonic ? addRows(incoming, replaced) : incoming);
+        boolean hasChanged =
+                !replaced.isEmpty() || !RowMultisets.containsAllRows(uniteRows(versions), incoming.decodeRows());
+        for (int index = incomingIndex; index < Math.max(merged.size(), versions.size()); index++) {
+            if (index < merged.size()) {
+                storeVersion(index, merged.get(index));
+            } else {
+                overlays.get(index - 1).remove(incoming.from(), incoming.to());
+            }
+        }
+        return hasChanged;
+    }
+
+    /** Stores {@code updated} if it has other rows than {@code old}, and returns whether it has. */
+    private boolean updateVersion(int index, Segment old, Segment updated) {
+        boolean hasOtherRows = RowHash.computeDigest(old.decodeRows()) != RowHash.computeDigest(updated.decodeRows());
+        if (hasOtherRows) {
+            storeVersion(index, updated);
+        }
+        return hasOtherRows;
+    }
+
+    private void storeVersion(int index, Segment version) {
+        if (index > overlays.size()) {
+            overlays.add(overlayFactory.apply(overlays.size()));
+        }
+        if (index == 0) {
+            feed.store(version);
+        } else {
+            overlays.get(index - 1).put(version);
+        }
+    }
+
+    /** Divides the span of {@code versions} at the edges of the segments of {@code overlay}, and adds the parts to {@code target}. */
+    private static void addOverlayVersions(List<Segment> versions, Overlay overlay, List<List<Segment>> target) {
+        long cursor = versions.getFirst().from();
+        long end = versions.getFirst().to();
+        for (Segment stored : overlay.findOverlapping(cursor, end)) {
+            Segment further = stored.slice(cursor, end);
+            if (further.from() > cursor) {
+                target.add(sliceVersions(versions, cursor, further.from()));
+            }
+            target.add(sliceVersions(versions, further.from(), further.to()));
+            target.getLast().add(further);
+            cursor = further.to();
+        }
+        if (cursor < end) {
+            target.add(sliceVersions(versions, cursor, end));
+        }
+    }
+
+    private static List<Segment> sliceVersions(List<Segment> versions, long from, long to) {
+        return versions.stream()
+                .map(version -> version.slice(from, to))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    private static Segment addRows(Segment target, List<Segment> others) {
+        Batch rows = RowMultisets.uniteRows(List.of(target.decodeRows(), uniteRows(others)));
+        return Segment.create(target.from(), target.to(), rows, target.missing());
+    }
+
+    private static Batch uniteRows(List<Segment> versions) {
+        return RowMultisets.uniteRows(versions.stream().map(Segment::decodeRows).toList());
+    }
+
+    private static boolean isComplete(Segment segment) {
+        return MissingInputs.haveSameAbsentInput(segment.missing(), List.of());
     }
 }

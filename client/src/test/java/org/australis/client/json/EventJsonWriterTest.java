@@ -3,9 +3,11 @@ package org.australis.client.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.stream.Stream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
@@ -49,6 +51,22 @@ class EventJsonWriterTest {
                 .isEqualTo("{\"type\":\"tentative\"," + spanJson + ",\"rows\":[]," + missingJson);
         assertThat(formatEvent(new QueryEvent.Undo(0, Timestamps.SECOND)))
                 .isEqualTo("{\"type\":\"undo\"," + spanJson + "}");
+    }
+
+    @Test
+    void writesTheRowIndexesOfEachVersion() throws IOException {
+        Batch shared = createRow("b", 1.0);
+        List<QueryEvent.Version> versions = Stream.of("c", "a")
+                .map(name -> new QueryEvent.Version(
+                        Batch.concatenate(List.of(shared, createRow(name, 2.0))),
+                        List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r-" + name, List.of("1"), "", 0))))
+                .toList();
+        JsonNode event =
+                Json.MAPPER.readTree(formatEvent(QueryEvent.Tentative.ofVersions(0, Timestamps.SECOND, versions)));
+        assertThat(event.path("rows").findValuesAsText("name")).containsExactly("a", "b", "c");
+        assertThat(event.path("missing").findValuesAsText("region")).containsExactly("r-a", "r-c");
+        assertThat(event.path("versions").findValues("row_indexes")).hasToString("[[1,2], [0,1]]");
+        assertThat(event.path("versions").findValuesAsText("region")).containsExactly("r-c", "r-a");
     }
 
     @Test

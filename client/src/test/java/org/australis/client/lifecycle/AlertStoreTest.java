@@ -174,6 +174,15 @@ class AlertStoreTest {
     }
 
     private static QueryEvent parseEvent(String text) {
+        if (text.contains(" | ")) {
+            List<QueryEvent.Tentative> events = Stream.of(text.split(" \\| ", -1))
+                    .map(part -> (QueryEvent.Tentative) parseEvent(part))
+                    .toList();
+            return QueryEvent.Tentative.ofVersions(
+                    events.getFirst().from(),
+                    events.getFirst().to(),
+                    events.stream().map(event -> event.versions().getFirst()).toList());
+        }
         String[] fields = text.split("[ @=]", -1);
         BatchBuilder builder = new BatchBuilder(SCHEMA, 1);
         for (int index = 3; index < fields.length; index += 3) {

@@ -54,7 +54,8 @@ final class AlertEncoder implements EventEncoder {
         lifecycle = current;
         switch (event) {
             case QueryEvent.Stable stable -> logEvent(true, stable.from(), stable.to(), stable.rows());
-            case QueryEvent.Tentative tentative -> logEvent(false, tentative.from(), tentative.to(), tentative.rows());
+            case QueryEvent.Tentative tentative ->
+                logEvent(false, tentative.from(), tentative.to(), flattenVersions(tentative));
             case QueryEvent.Undo _, QueryEvent.Status _ -> {}
         }
         List<Message> messages = new ArrayList<>();
@@ -104,6 +105,15 @@ final class AlertEncoder implements EventEncoder {
         return new Message(
                 change.row().formatId(),
                 EventJsonWriter.formatChange(query, change, gcnFields).getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the rows of one version that gives the same state: of an alert's rows with equal time, a lifecycle keeps the last. */
+    private static Batch flattenVersions(QueryEvent.Tentative event) {
+        List<Batch> batches = new ArrayList<>(List.of(event.rows()));
+        if (event.versions().size() > 1) {
+            event.versions().reversed().forEach(version -> batches.add(version.rows()));
+        }
+        return Batch.concatenate(batches);
     }
 
     private void logEvent(boolean isStable, long start, long end, Batch rows) {

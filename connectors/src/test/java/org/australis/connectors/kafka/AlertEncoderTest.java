@@ -54,6 +54,22 @@ class AlertEncoderTest {
     }
 
     @Test
+    void anAlertKeepsTheRowOfTheOldestVersionAcrossARestart() {
+        publishEvent(new QueryEvent.Stable(
+                0, 10, createRows(0, 9, IntStream.range(100, 1000).toArray())));
+        QueryEvent event = QueryEvent.Tentative.ofVersions(
+                10,
+                20,
+                List.of(
+                        new QueryEvent.Version(createRows(10, 7, 1), List.of()),
+                        new QueryEvent.Version(createRows(10, 8, 1), List.of())));
+        assertThat(publishEvent(event)).containsExactly("initial 1 7");
+        assertThat(state).hasSize(2);
+        encoder = new AlertEncoder(0, 0, state);
+        assertThat(publishEvent(event)).isEmpty();
+    }
+
+    @Test
     void savedStateGrowsLinearlyWithTheAlerts() {
         int alertCount = 5000;
         for (int index = 0; index < alertCount; index++) {

@@ -73,7 +73,11 @@ final class HttpSubscriber {
                                 .map(HttpSubscriber::parseValue)
                                 .toList()))
                 .toList();
-        List<Observation.Missing> missing = event.path("missing")
+        // The checker requires all rows over the input of the first version.
+        List<Observation.Missing> missing = (event.has("versions")
+                        ? event.path("versions").path(0)
+                        : event)
+                .path("missing")
                 .valueStream()
                 .map(input -> new Observation.Missing(
                         input.path("cause").asText(),

@@ -20,14 +20,20 @@ record RecordingListener(SubscriberLog log, RunClock clock) implements QueryList
                 switch (event) {
                     case QueryEvent.Stable(long from, long to, Batch rows) ->
                         new Observation(elapsed, Observation.Type.STABLE, from, to, convertRows(rows), List.of(), "");
-                    case QueryEvent.Tentative(long from, long to, Batch rows, List<MissingInput> missing) ->
+                    // The checker requires all rows over the input of the first version.
+                    case QueryEvent.Tentative(
+                            long from,
+                            long to,
+                            Batch rows,
+                            List<MissingInput> _,
+                            List<QueryEvent.Version> versions) ->
                         new Observation(
                                 elapsed,
                                 Observation.Type.TENTATIVE,
                                 from,
                                 to,
                                 convertRows(rows),
-                                convertMissing(missing),
+                                convertMissing(versions.getFirst().missing()),
                                 "");
                     case QueryEvent.Undo(long from, long to) ->
                         new Observation(elapsed, Observation.Type.UNDO, from, to, List.of(), List.of(), "");

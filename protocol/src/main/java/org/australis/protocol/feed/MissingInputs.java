@@ -94,7 +94,8 @@ public final class MissingInputs {
     /**
      * Returns how the absent input of {@code first} relates to that of {@code second}. Other causes and {@code since} are
      * ignored. A site that has returned is a subset of the same site while it is absent. A fragment is an element of its
-     * own, since a list does not say which sites it reads.
+     * own, since a list does not say which sites it reads. An entry without sites stands for streams that a scan does not know
+     * yet, and is a subset of any entry of its region.
      */
     public static SetRelation compareAbsentInput(List<MissingInput> first, List<MissingInput> second) {
         boolean secondLacksOtherInput = lacksOtherInput(second, first);

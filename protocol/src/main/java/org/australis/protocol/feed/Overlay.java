@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The disjoint segments of a feed beyond its stable frontier. Older rows spill to files that are never synced. Adjacent
  * segments are merged as they spill, so the index takes about 0.5% of their size.
  */
-final class Overlay {
+public final class Overlay {
     private static final FileFormat FORMAT = FileFormats.OVERLAY_SPILL;
     /** A file holds this many blocks or a quarter of all, so few are open and little is left when their rows are removed. */
     private static final long MIN_FILE_BLOCK_COUNT = 8;
@@ -42,7 +42,7 @@ final class Overlay {
     private long spilledBytes;
     private long nextFileNumber;
 
-    Overlay(Storage storage, String directory, int blockBytes) {
+    public Overlay(Storage storage, String directory, int blockBytes) {
         this.blockBytes = blockBytes;
         this.storage = storage;
         this.directory = directory;
@@ -78,7 +78,7 @@ final class Overlay {
     }
 
     /** Returns the whole segments that overlap {@code [from, to)}, in time order. */
-    Collection<Segment> findOverlapping(long from, long to) {
+    public Collection<Segment> findOverlapping(long from, long to) {
         Map.Entry<Long, Segment> floor = segmentsByStart.floorEntry(from);
         return segmentsByStart
                 .subMap(floor != null && floor.getValue().to() > from ? floor.getKey() : from, to)
@@ -86,7 +86,7 @@ final class Overlay {
     }
 
     /** Replaces the content of the segment's span. */
-    void put(Segment shared) {
+    public void put(Segment shared) {
         // Spilling ties a payload to a file of this overlay, which the caller's segment may outlive.
         Segment segment = shared.loadIntoMemory();
         if (!coverage.intersect(segment.from(), segment.to()).isEmpty()) {
@@ -111,7 +111,7 @@ final class Overlay {
     }
 
     /** Removes everything before {@code time}. */
-    void removeBefore(long time) {
+    public void removeBefore(long time) {
         remove(Timestamps.BEGINNING, time);
         while (!unspilled.isEmpty() && unspilled.getFirst().to() <= time) {
             unspilledBytes -= unspilled.removeFirst().estimateBytes();
@@ -124,7 +124,8 @@ final class Overlay {
         }
     }
 
-    private void remove(long from, long to) {
+    /** Removes the content of {@code [from, to)}. Only {@link #removeBefore} frees spill files. */
+    public void remove(long from, long to) {
         for (Segment segment : List.copyOf(findOverlapping(from, to))) {
             segmentsByStart.remove(segment.from());
             if (segment.from() < from) {

@@ -2,7 +2,11 @@ package org.australis.simulation.history;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.QuerySubscription;
@@ -26,6 +30,22 @@ public final class SubscriberHistory implements QueryListener {
 
     /** An event. {@code rows} are those of a stable or tentative event. */
     public record Receipt(long time, QueryEvent event, List<Row> rows) {
+        /** Returns the rows of each version of a tentative event. A row that no version has is given to the first. */
+        public List<List<Row>> listRowsByVersion() {
+            if (!(event instanceof QueryEvent.Tentative tentative)) {
+                return List.of();
+            }
+            List<List<Integer>> indexesByVersion = new ArrayList<>(tentative.listRowIndexesByVersion());
+            Set<Integer> firstIndexes =
+                    IntStream.range(0, rows.size()).boxed().collect(Collectors.toCollection(TreeSet::new));
+            indexesByVersion.forEach(indexes -> indexes.forEach(firstIndexes::remove));
+            firstIndexes.addAll(indexesByVersion.getFirst());
+            indexesByVersion.set(0, List.copyOf(firstIndexes));
+            return indexesByVersion.stream()
+                    .map(indexes -> indexes.stream().map(rows::get).toList())
+                    .toList();
+        }
+
         @Override
         public String toString() {
             String text = switch (event) {

@@ -50,11 +50,18 @@ public final class Correction implements Invariant {
                     undoneSpans.remove(from, to);
                     frontier = to;
                 }
-                case QueryEvent.Tentative(long from, long to, Batch _, List<MissingInput> missing) -> {
+                case QueryEvent.Tentative(
+                        long from,
+                        long to,
+                        Batch _,
+                        List<MissingInput> missing,
+                        List<QueryEvent.Version> versions) -> {
                     if (from < frontier || !tentativeSpans.intersect(from, to).isEmpty()) {
                         return Optional.of(receipt + " overlaps earlier output");
                     }
-                    if (missing.isEmpty()) {
+                    if (missing.isEmpty()
+                            || versions.stream()
+                                    .anyMatch(version -> version.missing().isEmpty())) {
                         return Optional.of(receipt + " names no missing input");
                     }
                     if (receipt.rows().stream().anyMatch(row -> row.time() < from || row.time() >= to)) {

@@ -86,10 +86,6 @@ final class Freshness implements Invariant {
         List<Reachability> views = isRowWise ? List.of(reachability) : reachability.listReplicaViews();
         return views.stream()
                 .flatMap(view -> listRequiredRows(history, subscriber, view, views).stream())
-                // The subscriber delivers only one replica's version, unless the query is monotonic.
-                .filter(row -> template.getShape() == QueryTemplate.Shape.MONOTONIC
-                        || views.size() == 1
-                        || !reachability.isJoinedOnlyBySubscriber(InputData.getTick(row.time())))
                 .sorted(Comparator.comparingLong(Row::time))
                 .toList();
     }

@@ -15,6 +15,7 @@ public interface Invariant {
             new LongStall(),
             new ClockSkew(),
             new Correction(),
+            new TentativeReplacement(),
             new Stall(),
             new Freshness());
 

@@ -170,8 +170,7 @@ final class Stall implements Invariant {
             case CONVEX, GENERAL -> rows -> true;
         };
         return subscriber.getReceipts().stream()
-                .filter(receipt ->
-                        receipt.event() instanceof QueryEvent.Tentative && !containsOnlyTrueRows.test(receipt.rows()))
+                .filter(receipt -> !receipt.listRowsByVersion().stream().allMatch(containsOnlyTrueRows))
                 .findFirst()
                 .map(receipt -> receipt + " is not the result of any subset of the input: " + receipt.rows());
     }
@@ -180,11 +179,11 @@ final class Stall implements Invariant {
         return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
     }
 
-    private static Row getGroup(Row row) {
+    static Row getGroup(Row row) {
         return new Row(row.time(), row.values().subList(0, 1));
     }
 
-    private static long getLong(Row row, int column) {
+    static long getLong(Row row, int column) {
         return (Long) Objects.requireNonNull(row.values().get(column));
     }
 

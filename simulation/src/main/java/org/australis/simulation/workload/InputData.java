@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.ColumnBuilder;
@@ -100,7 +101,7 @@ public record InputData(long seed) {
             builder.getColumn(column++).appendLong(tickId * 10 + cell);
             builder.getColumn(column++).appendInt(cell);
             if (events) {
-                builder.getColumn(column++).appendLong(1L << (tick % TICKS_PER_MASK * MAX_SITE_COUNT + site));
+                builder.getColumn(column++).appendLong(computeRowMask(site, tick));
                 appendAmount(builder.getColumn(column), random);
             }
             builder.endRow(time);
@@ -127,5 +128,16 @@ public record InputData(long seed) {
 
     private static BatchBuilder createBuilder(String table) {
         return new BatchBuilder(Objects.requireNonNull(CATALOG.findTable(table)).schema(), CELL_COUNT);
+    }
+
+    /** Returns the bits of {@code row_mask} that the events of {@code site} use. */
+    public static long computeSiteRowMask(int site) {
+        return IntStream.range(0, TICKS_PER_MASK)
+                .mapToLong(tick -> computeRowMask(site, tick))
+                .sum();
+    }
+
+    private static long computeRowMask(int site, int tick) {
+        return 1L << (tick % TICKS_PER_MASK * MAX_SITE_COUNT + site);
     }
 }

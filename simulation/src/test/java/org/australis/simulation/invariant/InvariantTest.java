@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.batch.Batch;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.history.ClusterSample;
@@ -62,6 +63,18 @@ class InvariantTest {
         receipts.replaceAll(
                 receipt -> receipt.event() instanceof QueryEvent.Tentative ? delay(receipt, 3 * SECOND) : receipt);
         assertViolation("Freshness", "was due");
+    }
+
+    @Test
+    void revisionWithoutTheDeliveredRowsViolatesTentativeReplacement() {
+        QueryEvent.Tentative event =
+                (QueryEvent.Tentative) findFirstWithRows(receipts.reversed(), QueryEvent.Tentative.class)
+                        .event();
+        receipts.add(new Receipt(
+                receipts.getLast().time(),
+                new QueryEvent.Tentative(event.from(), event.to(), Batch.EMPTY, event.missing()),
+                List.of()));
+        assertViolation("TentativeReplacement", "lacks input");
     }
 
     @Test

@@ -1,0 +1,55 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.simulation.workload.QuerySpec;
+import org.australis.simulation.workload.QueryTemplate;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedNetwork;
+import org.junit.jupiter.api.Test;
+
+/** A subscriber gets the versions of two replicas, each of which has input that the other lacks. */
+class IncomparableVersionsTest {
+    private static final QuerySpec AGGREGATE = QuerySpec.of(QueryTemplate.TUMBLE, "regions = 'r2,r4'");
+    private static final QuerySpec JOIN = QuerySpec.of(QueryTemplate.SELF_JOIN, "regions = 'r2,r4'");
+
+    @Test
+    void movingSplitRemovesNoDeliveredRow() {
+        Simulation simulation = new Simulation(1, new Topology(5, 2, 1), List.of(AGGREGATE, JOIN));
+        SimulatedNetwork network = simulation.getNetwork();
+        SimulatedNetwork.Split split = network.split(List.of("r1", "r2"), List.of("r3", "r4", "r5"));
+        simulation.runFor(10 * SECOND);
+        network.heal(split);
+        network.split(List.of("r2"), List.of("r1", "r3", "r4", "r5"));
+        simulation.runFor(15 * SECOND);
+        simulation.verify();
+    }
+
+    @Test
+    void eachVersionOfAnAggregateNamesWhatItLacks() {
+        Simulation simulation = new Simulation(1, new Topology(4, 2, 1), List.of(AGGREGATE));
+        simulation
+                .getNetwork()
+                .split(List.of("r1-n1", "r1-n2", "source-0", "r2"), List.of("r3", "r4-n1", "r4-n2", "source-3"));
+        simulation.runFor(10 * SECOND);
+        List<QueryEvent.Version> versions = simulation.getSubscriber(AGGREGATE, "r1").getReceipts().reversed().stream()
+                .flatMap(receipt -> receipt.event() instanceof QueryEvent.Tentative event
+                                && event.versions().size() > 1
+                        ? Stream.of(event.versions())
+                        : Stream.empty())
+                .findFirst()
+                .orElse(List.of());
+        assertThat(versions)
+                .map(version -> version.missing().stream()
+                        .filter(entry -> entry.cause() == MissingInput.Cause.ABSENT)
+                        .map(MissingInput::region)
+                        .toList())
+                .containsExactlyInAnyOrder(List.of("r1", "r2"), List.of("r3", "r4"));
+        simulation.verify();
+    }
+}
