@@ -36,16 +36,17 @@ and more than halves text. It was already in the distribution, through Kafka's c
 
 ## Real processes
 
-Two regions of two nodes with 1 GiB heaps, an emulated link of 1 Gbit/s and 150 ms, and 831 MB of Sky Watch rows logged during a split, with no query. The time is from
-healing to the last acknowledgement. The roofline is 6.6 s. **The machine was saturated by other work**, with a load of about 100 on 32 threads.
+Two regions of two nodes with 1 GiB heaps, an emulated link of 1 Gbit/s and 150 ms, and 566 MB of encoded Sky Watch rows logged during a split, with no query. The time is from
+healing to the last acknowledgement. The roofline is 4.5 s. **The machine was saturated by other work**, with a load of about 100 on 32 threads.
 
 | Version | Seconds |
 |---|---|
-| 99a809e | 20.9, 23.2 |
+| 99a809e | 20.9, 23.2, 21.8 |
 | Striped | 9.6, 9.2 with a profiler, 7.2 |
 
 So the gain on this input is that of striping alone. In one profiled run the primary used 4.7 core-seconds and the remote member 8.7, with the profiler and the JIT compiler. LZ4 was
-the hottest Java code on both; the others were copies of bytes. So the link is the limit now, and the CPU would be at about twice its speed.
+the hottest Java code on both; the others were copies of bytes. What takes the
+remaining 3 to 5 s was not separated: reconnecting, opening the stripes, further passes, and waiting for a CPU. At 100 Mbit/s and 40 ms, 94 MB took 8.1 s, for a roofline of 7.5 s.
 
 ## Does a backlog delay live segments?
 
