@@ -61,6 +61,8 @@ public final class Fragment {
     private @Nullable Lane tentativeLane;
     private UnconfirmedOutput unconfirmed;
     private long lastStableAdvanceNanos;
+    /** Since when the tentative lane's steps have read only input that is no longer live. */
+    private long lateSinceNanos;
 
     /** Under {@link Backlog#SKIP}, whether the stable lane has skipped input since the tentative lane was forked. */
     private boolean isSkipping;
@@ -129,6 +131,11 @@ public final class Fragment {
         return union.getInput().hasBusyProducer()
                 || (union.isLagging(getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
                         && (!runner.isIdle(getLiveLane()) || findLiveWork() != null));
+    }
+
+    /** Returns whether input was absent from the newest tentative step. */
+    public boolean lacksCurrentInput() {
+        return tentativeLane != null && tentativeLane.lacksCurrentInput();
     }
 
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
@@ -308,7 +315,12 @@ public final class Fragment {
                 switch (work) {
                     case CONFIRM -> confirmOutput();
                     case FORK -> forkTentativeLane();
-                    case STABLE, TENTATIVE, REVISION -> laneListener.startStep(backgroundSlot);
+                    case TENTATIVE -> {
+                        if (!trySkipToLiveEdge()) {
+                            laneListener.startStep(backgroundSlot);
+                        }
+                    }
+                    case STABLE, REVISION -> laneListener.startStep(backgroundSlot);
                 }
             } catch (RuntimeException exception) {
                 laneListener.onFailure(exception);
@@ -483,6 +495,7 @@ public final class Fragment {
     private void forkTentativeLane() {
         long outputFrom = findTentativeStart();
         tentativeLane = tryBranch(stableLane, outputFrom);
+        lateSinceNanos = Long.MAX_VALUE;
         if (tentativeLane != null && backlog == Backlog.PROCESS && stableLane.getOutputFrontier() < outputFrom) {
             reviser.recordChange(
                     new Span(stableLane.getOutputFrontier(), outputFrom),
@@ -490,6 +503,23 @@ public final class Fragment {
                     environment.clock().monotonicNanos());
             scheduleRevisionCheck();
         }
+    }
+
+    /** Leaves to the stable lane what an overloaded tentative lane has fallen behind on, since that output is late in any case. */
+    private boolean trySkipToLiveEdge() {
+        Lane lane = getLiveLane();
+        long now = environment.clock().monotonicNanos();
+        long edge = Math.min(timeline.getOverdueFrontier(), union.getTentativeFrontier());
+        lateSinceNanos =
+                lane.getOutputFrontier() >= timeline.getLiveFrom() ? Long.MAX_VALUE : Math.min(lateSinceNanos, now);
+        if (now - timeline.getDeadlineNanos() < lateSinceNanos
+                || edge <= lane.getOutputFrontier()
+                || lane.needsFork(edge)) {
+            return false;
+        }
+
+        lane.skipOutputTo(edge);
+        return true;
     }
 
     /** As {@link Lane#branch}, but returns null if that needs a state that a step is using. */
@@ -550,10 +580,7 @@ public final class Fragment {
             Reviser.Revision previous = reviser.getRevision();
             if (!isPostponed) {
                 reviser.startDueRevision(
-                        now,
-                        stableLane,
-                        () -> getLiveLane().lacksCurrentInput() && isStableLaneBlocked(),
-                        this::tryBranch);
+                        now, stableLane, () -> lacksCurrentInput() && isStableLaneBlocked(), this::tryBranch);
             }
             if (previous != null && !previous.equals(reviser.getRevision())) {
                 runner.abandonStep(previous.lane());

@@ -7,7 +7,9 @@ import java.util.Set;
 import org.australis.core.io.Environment;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.TimeGrid;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.OriginTimeline;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ public final class SUnion {
     private final TimeGrid boundaryGrid;
     private final TurnQueue turns;
     private final WakeupTimer deadlineTimer;
+    /** A backlog arrives as many small segments. They are reported together, before the stable frontier next advances. */
+    private final SpanSet backlogChanges = new SpanSet();
+
     private final Set<Listener> listeners = new LinkedHashSet<>();
     private final FrontierPacer stableFrontier;
     private final FrontierPacer tentativeFrontier;
@@ -74,8 +79,14 @@ public final class SUnion {
 
     /** Records that the rows of a span have changed, so that a lane that has read it can be revised. */
     public void recordChange(Span span, long originNanos) {
-        if (span.from() < tentativeFrontier.getFrontier()) {
-            listeners.forEach(listener -> listener.onInputChange(span, originNanos));
+        if (span.from() >= tentativeFrontier.getFrontier()) {
+            return;
+        }
+        if (originNanos == OriginTimeline.NO_ORIGIN) {
+            backlogChanges.add(span.from(), span.to());
+            scheduleRefresh();
+        } else {
+            reportChange(span, originNanos);
         }
     }
 
@@ -150,6 +161,10 @@ public final class SUnion {
         }
         long now = environment.clock().monotonicNanos();
         timeline.advanceClock(now);
+        if (!backlogChanges.isEmpty()) {
+            backlogChanges.toList().forEach(span -> reportChange(span, OriginTimeline.NO_ORIGIN));
+            backlogChanges.remove(Timestamps.BEGINNING, Timestamps.END);
+        }
         long overdueFrontier = timeline.getOverdueFrontier();
         long stable = input.getStableLimit();
         long available = timeline.getLiveFrontier();
@@ -174,6 +189,10 @@ public final class SUnion {
         if (changed) {
             List.copyOf(listeners).forEach(Listener::onFrontierChange);
         }
+    }
+
+    private void reportChange(Span span, long originNanos) {
+        listeners.forEach(listener -> listener.onInputChange(span, originNanos));
     }
 
     private long roundToGrid(long time) {

@@ -53,7 +53,11 @@ final class UnconfirmedOutput {
     void recordChange(long from, long to) {
         long affectedEnd = Timestamps.add(to, program.lookback());
         exactFrom = Math.max(exactFrom, affectedEnd);
-        entries.removeIf(entry -> entry.to() > from && entry.from() < affectedEnd);
+        int end = 0;
+        while (end < entries.size() && entries.get(end).from() < affectedEnd) {
+            end++;
+        }
+        entries.subList(0, end).removeIf(entry -> entry.to() > from);
     }
 
     /** Forgets the spans that begin before {@code time}, and returns the first of the others. */

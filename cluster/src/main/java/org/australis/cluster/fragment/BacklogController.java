@@ -52,8 +52,9 @@ final class BacklogController {
      *
      * @param newCursor the cursor of the stable lane
      * @param newLiveFrontier the end of the newest output
+     * @param lacksInput whether input was absent from that output's own span
      */
-    void update(long newCursor, long newLiveFrontier, boolean isStalled) {
+    void update(long newCursor, long newLiveFrontier, boolean isStalled, boolean lacksInput) {
         long now = endpoint.monotonicNanos();
         cursor = newCursor;
         liveFrontier = newLiveFrontier;
@@ -63,7 +64,7 @@ final class BacklogController {
         } else if (needsPeerReports()) {
             role.update(createReport(), now);
         }
-        if (postponesFetches != role.postponesFetches()) {
+        if (postponesFetches != role.postponesFetches(isStalled || lacksInput)) {
             postponesFetches = !postponesFetches;
             inputs.setFetchPostponed(postponesFetches);
         }

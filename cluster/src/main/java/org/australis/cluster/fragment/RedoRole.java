@@ -78,9 +78,10 @@ final class RedoRole {
         return leader != null;
     }
 
-    /** While both are blocked, a standby still fetches what its tentative lane needs. */
-    boolean postponesFetches() {
-        return leader != null && (phase != Phase.BLOCKED || leader.report().phase() != Phase.BLOCKED);
+    /** While absent input blocks both, a standby still fetches what its tentative lane needs. */
+    boolean postponesFetches(boolean lacksInput) {
+        return leader != null
+                && (!lacksInput || phase != Phase.BLOCKED || leader.report().phase() != Phase.BLOCKED);
     }
 
     /** Returns the peer whose state should be copied now, or null. */

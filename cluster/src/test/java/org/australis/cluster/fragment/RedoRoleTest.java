@@ -17,7 +17,7 @@ class RedoRoleTest {
         update(0, createReport(1, Phase.BEHIND, 1), createReport(0, Phase.BEHIND, 11));
         assertThat(role.isStandby()).isFalse();
         update(0, createReport(1, Phase.BEHIND, 10), createReport(0, Phase.BEHIND, 11));
-        assertThat(role.postponesFetches()).isTrue();
+        assertThat(role.postponesFetches(true)).isTrue();
     }
 
     @Test
@@ -38,7 +38,7 @@ class RedoRoleTest {
     void standbyResumesIfThePeerIsSilentOrStaysBlocked() {
         Report own = createReport(1, Phase.BEHIND, 1);
         update(0, own, createReport(0, Phase.BLOCKED, 1));
-        assertThat(role.postponesFetches()).isTrue();
+        assertThat(role.postponesFetches(true)).isTrue();
         role.update(own, 3 * SECOND);
         assertThat(role.isStandby()).isFalse();
         update(5 * SECOND, own, createReport(0, Phase.BLOCKED, 1));
