@@ -359,6 +359,7 @@ public final class Fragment {
                 case TENTATIVE -> Math.min(union.getTentativeFrontier(), spanEnd);
                 default -> findRevisionLimit();
             };
+            limit = backlog == Backlog.SKIP ? union.getTurns().alignStepLimit(lane.getOutputFrontier(), limit) : limit;
             long stableFrontier = work == Work.STABLE ? union.getStableFrontier() : Timestamps.BEGINNING;
             Lane.Step step = lane.prepareStep(union.getInput(), limit, stableFrontier);
             meter.recordStep(step.describeWork(backlog == Backlog.SKIP, work.getPurpose()));

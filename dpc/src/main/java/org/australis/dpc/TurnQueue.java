@@ -1,6 +1,7 @@
 package org.australis.dpc;
 
 import java.util.PriorityQueue;
+import java.util.TreeSet;
 import org.australis.core.io.Scheduler;
 
 /**
@@ -8,6 +9,8 @@ import org.australis.core.io.Scheduler;
  * therefore catch up together, and read each span once. Otherwise being behind would multiply their cost.
  */
 final class TurnQueue {
+    private static final int MAX_STEP_LIMIT_COUNT = 16;
+
     private record Turn(long position, long sequence, Runnable task) {}
 
     private final Scheduler scheduler;
@@ -16,6 +19,7 @@ final class TurnQueue {
                     ? Long.compare(first.sequence(), second.sequence())
                     : Long.compare(first.position(), second.position()));
 
+    private final TreeSet<Long> recentStepLimits = new TreeSet<>();
     private long nextSequence;
 
     TurnQueue(Scheduler scheduler) {
@@ -26,6 +30,19 @@ final class TurnQueue {
     void submit(long timeoutNanos, long position, Runnable task) {
         turns.add(new Turn(position, nextSequence++, task));
         scheduler.executeComputation(timeoutNanos, () -> turns.remove().task().run());
+    }
+
+    /** Returns a time in {@code (from, limit]}, if possible one up to which another lane has just read, so that both share the rows. */
+    long alignStepLimit(long from, long limit) {
+        Long aligned = recentStepLimits.floor(limit);
+        if (aligned != null && aligned > from) {
+            return aligned;
+        }
+        recentStepLimits.add(limit);
+        if (recentStepLimits.size() > MAX_STEP_LIMIT_COUNT) {
+            recentStepLimits.pollFirst();
+        }
+        return limit;
     }
 
     boolean hasTurnBefore(long position) {
