@@ -77,6 +77,7 @@ public final class ClusterNode {
                 catalog,
                 streams,
                 fragments::listStatuses,
+                fragments::isOverloaded,
                 heapUsedBytes,
                 () -> describeCatalogProblem(voter));
         status.start();

@@ -21,6 +21,9 @@ public record EncodedBucket(Bucket bucket, List<Segment> segments, long[] digest
             segments.add(Segment.create(bucket.from(), bucket.to(), rows, bucket.missing()));
         }
         Arrays.setAll(digests, index -> RowHash.computeDigest(partitions.get(index)));
+        for (int index = 0; index < digests.length; index++) {
+            segments.get(index).recordDigest(digests[index]);
+        }
         return new EncodedBucket(bucket, segments, digests);
     }
 }

@@ -126,11 +126,15 @@ public final class Fragment {
         return !runner.isIdle(stableLane);
     }
 
-    /** Returns whether live input has waited for half of the deadline, and only for processing time, here or at a producer. */
+    /** Returns whether this fragment or one before it {@link #isOverloaded}. */
     public boolean isBusy() {
-        return union.getInput().hasBusyProducer()
-                || (union.isLagging(getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
-                        && (!runner.isIdle(getLiveLane()) || findLiveWork() != null));
+        return union.getInput().hasBusyProducer() || isOverloaded();
+    }
+
+    /** Returns whether live input is older than half of the deadline, and waits only for processing time. */
+    public boolean isOverloaded() {
+        return union.isLagging(getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
+                && (!runner.isIdle(getLiveLane()) || findLiveWork() != null);
     }
 
     /** Returns whether input was absent from the newest tentative step. */

@@ -26,9 +26,10 @@ final class PollPacer {
         lastOutputNanos = now;
     }
 
-    boolean tryPoll(long now) {
+    /** {@code isBusy} tells that the pause has a known cause which is no failure. */
+    boolean tryPoll(long now, boolean isBusy) {
         long ageNanos = now - lastOutputNanos;
-        boolean isDue = now >= nextPollNanos || (ageNanos >= pauseNanos && ageNanos <= 2 * maxDelayNanos);
+        boolean isDue = now >= nextPollNanos || (!isBusy && ageNanos >= pauseNanos && ageNanos <= 2 * maxDelayNanos);
         nextPollNanos = isDue ? now + idlePeriodNanos : nextPollNanos;
         return isDue;
     }

@@ -120,6 +120,10 @@ final class ScanHost {
         closeScans(key -> now - lastUseNanos.getOrDefault(key, now) > IDLE_TIMEOUT_NANOS);
     }
 
+    boolean isOverloaded() {
+        return scans.values().stream().anyMatch(RunningScan::isBusy);
+    }
+
     long takeBusyNanos() {
         return scans.values().stream().mapToLong(RunningScan::takeBusyNanos).sum();
     }

@@ -66,6 +66,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** Whether this run has passed all stable output that an earlier one may have delivered and then lost. */
     private boolean isFrontierFinal;
 
+    private boolean isBusy;
     private boolean isFinished;
     private boolean closed;
 
@@ -152,7 +153,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     void poll(long now) {
-        if (!pollPacer.tryPoll(now)) {
+        if (!pollPacer.tryPoll(now, isBusy)) {
             return;
         }
         if (inputs == null || !stopAtDropEnd()) {
@@ -165,7 +166,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                     fragment != null && fragment.isOutputSuspended()
                             ? describeOwnAbsence()
                             : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
-            boolean isBusy = fragment != null && fragment.isBusy();
+            isBusy = fragment != null && fragment.isBusy();
             output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(isBusy));
             checkUpstreams(currentInputs);
         }
@@ -283,6 +284,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     List<String> listPeers() {
         return recovery.listPeers();
+    }
+
+    boolean isOverloaded() {
+        return fragment != null && fragment.isOverloaded();
     }
 
     long takeBusyNanos() {
@@ -547,6 +552,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private void closeInputs() {
+        isBusy = false;
         output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(false));
         backlog = null;
         if (fragment != null) {

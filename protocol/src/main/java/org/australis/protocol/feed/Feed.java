@@ -3,7 +3,6 @@ package org.australis.protocol.feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.australis.core.batch.RowHash;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
@@ -147,24 +146,18 @@ public final class Feed {
                 || !overlay.findGaps(span.from(), span.to()).isEmpty()) {
             return span.to() <= log.getEnd();
         }
-        List<Segment> segments = new ArrayList<>();
         long storedDigest = 0;
         for (Segment stored : overlay.findOverlapping(span.from(), span.to())) {
             if (MissingInputs.weighAbsentInput(stored.missing()) > 0) {
                 return false;
             }
-            segments.add(stored.slice(span.from(), span.to()).loadIntoMemory().withMissing(List.of()));
-            storedDigest += RowHash.computeDigest(segments.getLast().decodeRows());
+            storedDigest += stored.slice(span.from(), span.to()).computeDigest();
         }
         if (storedDigest != digest) {
             return false;
         }
-        for (Segment segment : segments) {
-            // Storing a segment also moves the stable ones that follow it to the log.
-            if (segment.to() > log.getEnd()) {
-                store(segment);
-            }
-        }
+        overlay.markStable(span.from(), span.to());
+        extendStablePrefix();
         return true;
     }
 
@@ -322,8 +315,7 @@ public final class Feed {
     }
 
     private static boolean haveDifferentRows(Segment old, Segment incoming) {
-        return RowHash.computeDigest(old.decodeRows())
-                != RowHash.computeDigest(incoming.slice(old.from(), old.to()).decodeRows());
+        return old.computeDigest() != incoming.slice(old.from(), old.to()).computeDigest();
     }
 
     /** Replaces the content of a span between the stable and live frontiers, whichever input it lacks. */

@@ -7,6 +7,9 @@ import org.australis.core.wire.WireWriter;
 
 /** A message from a producer to a consumer. */
 public sealed interface FeedMessage {
+    int REVISION_FLAG = 1;
+    int DIGEST_FLAG = 2;
+
     /**
      * A segment.
      *
@@ -141,11 +144,19 @@ public sealed interface FeedMessage {
         writer.writeByte(type);
         message.segment().write(writer);
         writer.writeLong(message.originNanos());
-        writer.writeBoolean(message.isRevision());
+        long digest = message.segment().getKnownDigest();
+        writer.writeByte((message.isRevision() ? REVISION_FLAG : 0) | (digest != 0 ? DIGEST_FLAG : 0));
+        if (digest != 0) {
+            writer.writeLong(digest);
+        }
     }
 
     private static Data readData(WireReader reader) {
-        return new Data(Segment.read(reader), reader.readLong(), reader.readBoolean());
+        Segment segment = Segment.read(reader);
+        long originNanos = reader.readLong();
+        int flags = reader.readByte();
+        segment.recordDigest((flags & DIGEST_FLAG) != 0 ? reader.readLong() : 0);
+        return new Data(segment, originNanos, (flags & REVISION_FLAG) != 0);
     }
 
     private static Span readSpan(WireReader reader) {

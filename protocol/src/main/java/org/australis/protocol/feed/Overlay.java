@@ -110,6 +110,17 @@ public final class Overlay {
         }
     }
 
+    /** Makes the segments of a span without gaps stable. Their rows stay where they are. */
+    void markStable(long from, long to) {
+        List<Segment> parts = findOverlapping(from, to).stream()
+                .map(segment -> segment.slice(from, to).withMissing(List.of()))
+                .toList();
+        remove(from, to);
+        parts.forEach(part -> segmentsByStart.put(part.from(), part));
+        coverage.add(from, to);
+        stableCoverage.add(from, to);
+    }
+
     /** Removes everything before {@code time}. */
     public void removeBefore(long time) {
         remove(Timestamps.BEGINNING, time);
@@ -148,6 +159,9 @@ public final class Overlay {
                         run.getLast().to(),
                         Batch.concatenate(run.stream().map(Segment::decodeRows).toList()),
                         run.getFirst().missing());
+        if (run.size() > 1 && run.stream().allMatch(part -> part.getRowCount() == 0 || part.getKnownDigest() != 0)) {
+            segment.recordDigest(run.stream().mapToLong(Segment::getKnownDigest).sum());
+        }
         spill(segment);
         if (run.size() > 1) {
             segmentsByStart.subMap(segment.from(), segment.to()).clear();
@@ -168,7 +182,11 @@ public final class Overlay {
             if (byteCount > blockBytes * 3L / 4
                     || next.payload().isSpilled()
                     || !next.payload().isWithin(next.from(), next.to())
-                    || !next.missing().equals(oldest.missing())) {
+                    || !next.missing()
+                            .equals(
+                                    run.isEmpty()
+                                            ? next.missing()
+                                            : run.getFirst().missing())) {
                 break;
             }
             run.add(next);

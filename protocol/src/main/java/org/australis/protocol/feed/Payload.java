@@ -21,6 +21,8 @@ final class Payload {
     private @Nullable RecordFile spillFile;
     private long spillPosition;
     private @Nullable Batch decodedRows;
+    /** {@link RowHash#computeDigest} of the rows, or 0 if it is not known. */
+    private long digest;
 
     private Payload(int rowCount, long minTime, long maxTime, byte[] bytes) {
         this.rowCount = rowCount;
@@ -65,6 +67,16 @@ final class Payload {
         return byteCount;
     }
 
+    long getDigest() {
+        return digest;
+    }
+
+    void setDigest(long newDigest) {
+        if (rowCount > 0) {
+            digest = newDigest;
+        }
+    }
+
     boolean isSpilled() {
         return bytes == null;
     }
@@ -98,7 +110,9 @@ final class Payload {
     }
 
     Payload loadIntoMemory() {
-        return rowCount == 0 ? EMPTY : new Payload(rowCount, minTime, maxTime, loadBytes());
+        Payload copy = rowCount == 0 ? EMPTY : new Payload(rowCount, minTime, maxTime, loadBytes());
+        copy.setDigest(digest);
+        return copy;
     }
 
     private byte[] loadBytes() {

@@ -2,6 +2,7 @@ package org.australis.protocol.feed;
 
 import java.util.List;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
 import org.australis.core.time.Span;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -75,6 +76,22 @@ public final class Segment {
 
     public Batch decodeRows() {
         return payload.decode(from, to);
+    }
+
+    /** Remembers {@link RowHash#computeDigest} of the rows, so that a confirmation need not read them. 0 means that it is unknown. */
+    public void recordDigest(long digest) {
+        if (payload.isWithin(from, to)) {
+            payload.setDigest(digest);
+        }
+    }
+
+    /** Returns the recorded digest, or 0. */
+    long getKnownDigest() {
+        return payload.isWithin(from, to) ? payload.getDigest() : 0;
+    }
+
+    long computeDigest() {
+        return getKnownDigest() != 0 ? getKnownDigest() : RowHash.computeDigest(decodeRows());
     }
 
     /** Returns the part of this segment in a span that overlaps it, without copying rows. */
