@@ -85,7 +85,7 @@ public final class Fragment {
         this.output = output;
         meter = resources.meter();
         liveInput = new LiveInput(environment.clock(), program, union);
-        turns = new WorkScheduler(environment, resources.backgroundSlots(), union, new WorkSource());
+        turns = new WorkScheduler(environment, resources, union, new WorkSource());
         runner = new StepRunner(environment, resources, this::startDueRevision);
         timeline = union.getTimeline();
         lateness = new LatenessDetector(environment.clock(), timeline);

@@ -32,7 +32,7 @@ final class WorkScheduler {
     }
 
     private final Environment environment;
-    private final WorkerSlots backgroundSlots;
+    private final StepResources resources;
     private final SUnion union;
     private final Source source;
     private boolean foregroundScheduled;
@@ -40,9 +40,9 @@ final class WorkScheduler {
 
     private long busyNanos;
 
-    WorkScheduler(Environment environment, WorkerSlots backgroundSlots, SUnion union, Source source) {
+    WorkScheduler(Environment environment, StepResources resources, SUnion union, Source source) {
         this.environment = environment;
-        this.backgroundSlots = backgroundSlots;
+        this.resources = resources;
         this.union = union;
         this.source = source;
     }
@@ -56,8 +56,15 @@ final class WorkScheduler {
         if (source.prepareBackgroundWork() != null && !backgroundScheduled) {
             backgroundScheduled = true;
             long order = source.getBackgroundOrder();
-            backgroundSlots.acquire(
-                    order, slot -> environment.scheduler().executeInBackground(order, () -> runBackgroundTurn(slot)));
+            resources
+                    .backgroundSlots()
+                    .acquire(
+                            order,
+                            slot -> resources
+                                    .replayGate()
+                                    .runWhenOpen(() -> environment
+                                            .scheduler()
+                                            .executeInBackground(order, () -> runBackgroundTurn(slot))));
         }
     }
 

@@ -106,6 +106,11 @@ public final class FragmentHost {
         return resources.meter();
     }
 
+    /** Returns whether the live output of some scan or replica is late for lack of processing time on this node. */
+    public boolean isOverloaded() {
+        return scans.getBusyCount() > 0 || replicas.values().stream().anyMatch(StageReplica::isOverloaded);
+    }
+
     @Nullable
     StageReplica findReplica(FragmentId id) {
         StageReplica replica = replicas.get(id);
@@ -275,16 +280,19 @@ public final class FragmentHost {
     private void poll() {
         scans.poll();
         long now = endpoint.monotonicNanos();
+        int busyCount = scans.getBusyCount();
         for (StageReplica replica : replicas.values()) {
             if (!replica.isClosed()) {
                 try {
                     replica.poll(now);
+                    busyCount += replica.isBusy() ? 1 : 0;
                 } catch (UncheckedIOException | AustralisException exception) {
                     replica.onFailure(exception);
                 }
             }
         }
-        if (endpoint.monotonicNanos() >= nextRestartNanos) {
+        resources.replayGate().update(busyCount, scans.countScans() + replicas.size());
+        if (now >= nextRestartNanos) {
             failures.submitFailures();
             scrubNextReplica();
             startReplicas();

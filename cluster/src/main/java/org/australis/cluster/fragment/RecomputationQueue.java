@@ -10,6 +10,7 @@ import java.util.PriorityQueue;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
+import org.australis.dpc.ReplayGate;
 import org.australis.protocol.admin.Futures;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,15 @@ import org.jspecify.annotations.Nullable;
  * the log together, and each block is read and decoded once.
  */
 final class RecomputationQueue {
-    private static final int MAX_UNSHARED_STEP_COUNT = 8;
+    /** Enough to keep the threads busy between two turns of the loop, and few enough to end soon after the gate closes. */
+    private static final int MAX_RUNNING_STEP_COUNT = 24;
+
     private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
 
     private record Entry(ScanRecomputation recomputation, long position, long sequence) {}
 
     private final Scheduler scheduler;
+    private final ReplayGate gate;
     private final int blockRowCount;
     private final RecomputedBuckets buckets;
     /** For each scan with several outputs that has a running step, the recomputations that may need no step after it. */
@@ -36,10 +40,11 @@ final class RecomputationQueue {
     private final LinkedHashMap<InputBlock, Integer> stepCounts = new LinkedHashMap<>();
 
     private long nextSequence;
-    private int unsharedStepCount;
+    private int runningStepCount;
     private boolean dispatchScheduled;
 
-    RecomputationQueue(Scheduler scheduler, Capacities capacities) {
+    RecomputationQueue(Scheduler scheduler, ReplayGate gate, Capacities capacities) {
+        this.gate = gate;
         buckets = new RecomputedBuckets(capacities.heapBytes() / HEAP_BYTES_PER_CACHE_BYTE);
         // Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted.
         blockRowCount = capacities.stepRowCount() * 5 / 2;
@@ -64,7 +69,7 @@ final class RecomputationQueue {
         if (!dispatchScheduled && !entries.isEmpty()) {
             dispatchScheduled = true;
             // Dispatching is cheap and other nodes wait for it, so it precedes the redo of any lane.
-            scheduler.executeInBackground(Timestamps.BEGINNING, this::dispatchNextStep);
+            gate.runWhenOpen(() -> scheduler.executeInBackground(Timestamps.BEGINNING, this::dispatchNextStep));
         }
     }
 
@@ -88,18 +93,19 @@ final class RecomputationQueue {
 
     /** Returns false if the step must wait for running work, whose end dispatches again. */
     private boolean tryStartStep(ScanRecomputation recomputation, long position) {
+        if (runningStepCount == MAX_RUNNING_STEP_COUNT) {
+            return false;
+        }
         ScanInput input = recomputation.getInput();
         long stableEnd =
                 Math.min(input.getUnion().getStableFrontier(), input.getKey().rowsEnd());
         if (position >= stableEnd) {
-            if (unsharedStepCount == MAX_UNSHARED_STEP_COUNT) {
-                return false;
-            }
+
             recomputation.startStep(input, Timestamps.END, _ -> {
-                unsharedStepCount--;
+                runningStepCount--;
                 scheduleDispatch();
             });
-            unsharedStepCount++;
+            runningStepCount++;
             return true;
         }
         InputBlock block = findOrReadBlock(input, position, stableEnd);
@@ -109,6 +115,7 @@ final class RecomputationQueue {
         block.getRows().join();
         RunningScan scan = recomputation.getScan();
         recomputation.startStep(block, stableEnd, segments -> {
+            runningStepCount--;
             stepCounts.merge(block, -1, Integer::sum);
             List<Entry> waiters = waitersByScan.remove(scan);
             if (waiters != null) {
@@ -119,6 +126,7 @@ final class RecomputationQueue {
             }
             scheduleDispatch();
         });
+        runningStepCount++;
         stepCounts.merge(block, 1, Integer::sum);
         if (scan.countOutputs() > 1) {
             waitersByScan.put(scan, new ArrayList<>());

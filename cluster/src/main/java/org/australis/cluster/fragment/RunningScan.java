@@ -46,6 +46,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     private final Clock clock;
     private final long silenceTimeoutNanos;
     private boolean wasSilent;
+    private boolean isBusy;
     private boolean failed;
     private boolean closed;
 
@@ -117,8 +118,9 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         return broadcasters.size();
     }
 
+    /** As of the last {@link #poll}. */
     boolean isBusy() {
-        return isRunning() && fragment.isBusy();
+        return isBusy;
     }
 
     boolean hasSubscribers() {
@@ -136,7 +138,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     /** Polls the fragment, and publishes the stall if a silence has begun or ended. */
     void poll() {
         fragment.poll();
-        boolean isBusy = isBusy();
+        isBusy = isRunning() && fragment.isBusy();
         broadcasters.forEach(broadcaster -> broadcaster.setBusy(isBusy));
         if (isSilent() != wasSilent) {
             publishStall();

@@ -47,12 +47,13 @@ final class ScanHost {
     private final Map<ScanKey, RunningScan> scans = new LinkedHashMap<>();
     private final Map<ScanKey, Long> lastUseNanos = new HashMap<>();
     private long nextSweepNanos;
+    private int busyCount;
 
     ScanHost(Endpoint endpoint, StepResources resources, LocalPartitions partitions) {
         this.resources = resources;
         this.endpoint = endpoint;
         this.partitions = partitions;
-        recomputations = new RecomputationQueue(endpoint.scheduler(), endpoint.capacities());
+        recomputations = new RecomputationQueue(endpoint.scheduler(), resources.replayGate(), endpoint.capacities());
     }
 
     /** Returns the running scan, or null if this node cannot serve it yet. */
@@ -93,6 +94,7 @@ final class ScanHost {
         recomputations.releaseBlocks();
         boolean hasStallChanged = false;
         for (ScanInput input : List.copyOf(inputs.values())) {
+            input.setBacklogPostponed(!resources.replayGate().isOpen());
             List<MissingInput> previousStall = input.getStalledOn();
             // Consumers wait at every member during a stall. When it ends, they return to the preferred one.
             if (input.updateStall(now)) {
@@ -103,7 +105,11 @@ final class ScanHost {
             }
             hasStallChanged |= !input.getStalledOn().equals(previousStall);
         }
-        scans.values().forEach(RunningScan::poll);
+        busyCount = 0;
+        for (RunningScan scan : scans.values()) {
+            scan.poll();
+            busyCount += scan.isBusy() ? 1 : 0;
+        }
         // A full pass over hundreds of scans is too slow for every poll.
         if (!hasStallChanged && now < nextSweepNanos) {
             return;
@@ -120,8 +126,13 @@ final class ScanHost {
         closeScans(key -> now - lastUseNanos.getOrDefault(key, now) > IDLE_TIMEOUT_NANOS);
     }
 
-    boolean isOverloaded() {
-        return scans.values().stream().anyMatch(RunningScan::isBusy);
+    int countScans() {
+        return scans.size();
+    }
+
+    /** Returns how many scans were late for lack of processing time at the last {@link #poll}. */
+    int getBusyCount() {
+        return busyCount;
     }
 
     long takeBusyNanos() {

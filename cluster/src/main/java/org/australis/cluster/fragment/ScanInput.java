@@ -98,6 +98,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     void close() {
         view.removeListener(this);
+        view.setBacklogPostponed(false);
         union.close();
     }
 
@@ -122,6 +123,10 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     /** Returns when the newest input of an active stream was sent. */
     long getLastInputNanos() {
         return lastInputNanos;
+    }
+
+    void setBacklogPostponed(boolean isPostponed) {
+        view.setBacklogPostponed(isPostponed);
     }
 
     boolean isReceivingBacklog() {

@@ -286,6 +286,11 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         return recovery.listPeers();
     }
 
+    /** As of the last {@link #poll}. */
+    boolean isBusy() {
+        return isBusy;
+    }
+
     boolean isOverloaded() {
         return fragment != null && fragment.isOverloaded();
     }

@@ -91,6 +91,9 @@ public interface PartitionView {
     /** Keeps rows at or after {@code time} from being trimmed, whatever the retention. The initial value keeps all. */
     void setConsumerFloor(long time);
 
+    /** Pauses the admission of sources' backlog while the scans of live input are late. */
+    void setBacklogPostponed(boolean isPostponed);
+
     /** Adds a listener, and replays to it the {@code onReceive} calls with an origin in the last 5 s. */
     void addListener(Listener listener);
 

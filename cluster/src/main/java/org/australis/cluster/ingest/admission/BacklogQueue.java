@@ -75,7 +75,10 @@ final class BacklogQueue {
     }
 
     void scheduleAdmission() {
-        if (!admissionScheduled && !segments.isEmpty() && getAvailableBytes() > 0) {
+        if (!admissionScheduled
+                && !segments.isEmpty()
+                && getAvailableBytes() > 0
+                && !member.getStore().getView().isBacklogPostponed()) {
             admissionScheduled = true;
             environment.scheduler().execute(this::admitSegments);
         }

@@ -56,6 +56,7 @@ public final class MemberView implements PartitionView {
     private List<MemberStream> committedStreams = List.of();
     private final FrontierCache frontiers = new FrontierCache();
     private long consumerFloor = Timestamps.BEGINNING;
+    private boolean isBacklogPostponed;
 
     MemberView(PartitionStore store, Environment environment) {
         this.store = store;
@@ -130,6 +131,15 @@ public final class MemberView implements PartitionView {
                     "cannot read " + new Span(from, to) + ": this member has no rows before "
                             + Timestamps.format(getRetainedFrom()));
         }
+    }
+
+    public boolean isBacklogPostponed() {
+        return isBacklogPostponed;
+    }
+
+    @Override
+    public void setBacklogPostponed(boolean isPostponed) {
+        isBacklogPostponed = isPostponed;
     }
 
     public long getConsumerFloor() {
