@@ -103,9 +103,8 @@ final class ScanRecomputation implements FeedProvider.Transfer {
             lane.skipOutputTo(stored.to());
             sendSegment(stored);
             requestNextStep();
-        } else if (lane.getOutputFrontier() >= input.getUnion().getStableFrontier()
-                && (input.isReceivingBacklog() || scan.isBusy())) {
-            // Tentative history would soon be outdated, or delay live output. The consumer asks again.
+        } else if (lane.getOutputFrontier() >= input.getUnion().getStableFrontier() && input.isReceivingBacklog()) {
+            // Tentative history would soon be outdated. The consumer asks again.
             session.close();
         } else {
             return true;

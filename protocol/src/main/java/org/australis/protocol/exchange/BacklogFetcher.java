@@ -132,7 +132,8 @@ final class BacklogFetcher implements SessionHandler {
                 .filter(upstream -> isUsable(upstream) && upstream.getLiveFrontier() > lastStableFrontier)
                 .min(Comparator.comparingInt(Upstream::getAbsentWeight))
                 .orElse(null);
-        if (best == null) {
+        // A busy producer is about to have more, or stable, output.
+        if (best == null || best.wasBusyWithin(endpoint.timeouts().sessionTimeoutNanos())) {
             return;
         }
         SpanSet dueSpans = new SpanSet();
