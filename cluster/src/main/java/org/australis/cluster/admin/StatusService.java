@@ -16,6 +16,8 @@ import org.australis.cluster.metadata.QueryEntry;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.cluster.placement.NodeProbe;
 import org.australis.cluster.placement.RegionTopology;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
@@ -35,6 +37,8 @@ public final class StatusService {
     private static final RpcMethod<ReportRequest, NodeReport> GET_NODE_REPORT =
             new RpcMethod<>("get_node_report", ReportRequest.class, NodeReport.class);
 
+    private static final long OVERLOAD_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+
     /** {@code queryId} selects the fragments of one query, or is 0 for all. */
     record ReportRequest(long queryId) {}
 
@@ -50,7 +54,7 @@ public final class StatusService {
     private final ReplicatedCatalog catalog;
     private final StreamAdministration streams;
     private final Supplier<List<FragmentStatus>> localFragments;
-    private final BooleanSupplier isOverloaded;
+    private final BooleanSupplier hasLateFragments;
     private final LongSupplier heapUsedBytes;
     private final Supplier<String> catalogProblem;
 
@@ -59,20 +63,23 @@ public final class StatusService {
             ReplicatedCatalog catalog,
             StreamAdministration streams,
             Supplier<List<FragmentStatus>> localFragments,
-            BooleanSupplier isOverloaded,
+            BooleanSupplier hasLateFragments,
             LongSupplier heapUsedBytes,
             Supplier<String> catalogProblem) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.streams = streams;
         this.localFragments = localFragments;
-        this.isOverloaded = isOverloaded;
+        this.hasLateFragments = hasLateFragments;
         this.heapUsedBytes = heapUsedBytes;
         this.catalogProblem = catalogProblem;
     }
 
     public void start() {
-        endpoint.rpc().register(GET_NODE_REPORT, request -> CompletableFuture.completedFuture(createReport(request)));
+        endpoint.rpc()
+                .register(
+                        GET_NODE_REPORT,
+                        request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
         ListingAdmission admission = new ListingAdmission(catalog, "the status requests");
         endpoint.rpc().register(AdminMethods.GET_STATUS, request -> admission.runRequest(() -> getStatus(request)));
     }
@@ -85,13 +92,24 @@ public final class StatusService {
                 .thenApply(NodeReport::fragments);
     }
 
-    private NodeReport createReport(ReportRequest request) {
+    /** Completes with whether a new computation waits for longer than {@link #OVERLOAD_DELAY_NANOS}, or steps on workers are late. */
+    private CompletableFuture<Boolean> probeOverload() {
+        CompletableFuture<Boolean> overloaded = new CompletableFuture<>();
+        Scheduler.Timer timer = endpoint.scheduler().schedule(OVERLOAD_DELAY_NANOS, () -> overloaded.complete(true));
+        endpoint.scheduler().executeComputation(Timestamps.SECOND, () -> {
+            timer.cancel();
+            overloaded.complete(hasLateFragments.getAsBoolean());
+        });
+        return overloaded;
+    }
+
+    private NodeReport createReport(ReportRequest request, boolean overloaded) {
         return new NodeReport(
                 catalog.getSnapshot().getVersion() > 0
                         && catalog.getDivergence().isEmpty(),
                 heapUsedBytes.getAsLong(),
                 DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
-                isOverloaded.getAsBoolean(),
+                overloaded,
                 catalogProblem.get(),
                 localFragments.get().stream()
                         .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())

@@ -32,7 +32,7 @@ public record ClusterStatus(
      *
      * @param ready whether it answered and has a copy of the catalog
      * @param diskLow whether it refuses some input for lack of disk space
-     * @param overloaded whether live input has waited for half of its deadline, and only for processing time
+     * @param overloaded whether live work was queued for over 200 ms, or has used half of its deadline
      * @param catalogProblem why it does not count as a catalog voter or cannot update its copy, or empty
      */
     public record NodeStatus(
