@@ -32,5 +32,20 @@ its own bound.
 ## Inexact rows in an overload
 
 A later `cpu-throttle` run failed on inexact tentative rows, and the gate then excused them during an overload. A [review](review-of-checks.md) found that this
-passed any value, so the exemption is gone and **`cpu-throttle` fails**. With the options above at b32f381, seeds 33 and 37 had 2,744 and 3,430 inexact rows, 98% of
-them in `beam_health`, all due in 5 s near the end of the throttle. They may be true results over part of the input, which promise 5 allows. Nothing checks that yet.
+passed any value, so the exemption was removed and `cpu-throttle` failed. With the options above at b32f381, seeds 33 and 37 had 2,744 and 3,430 inexact rows, 98% of
+them in `beam_health`, all due in 5 s near the end of the throttle. They may be true results over part of the input, which promise 5 allows.
+
+Two questions had been mixed. An inexact row says that the *exact* row was late, which an overload may cause. Whether the row that came
+instead is *true* is a question about every tentative row, in every scenario, and nothing had asked it.
+
+| Option for the second question | Result |
+|---|---|
+| Recompute the query without the input that the event names | Not possible: a name has a start but no end, and an aggregate's window can have several gaps. |
+| Search for a subset | A subset sum over up to 1,200 segments per site. Not tried. |
+| Check what every subset implies, per family | Chosen: `TentativeRowChecker`. It is exact for the joins, a bound for the aggregates, and says nothing on the values of `transient_alert`. |
+
+An inexact row is now excused exactly where a late one is. Four checks became stricter with this: an inexact `transient_alert` fails unless
+there is an outage; `hot-key` excuses only joins that read the key's region; a tentative span without a fault fails; and `bench faults`
+requires `stalled` until the first node of a `KILL_ALL` is started. `RunVerifierTest` and `HistoryReportTest.tentativeStateWhileEveryNodeIsDownIsFound`
+cover them, except the first two. They were written with the change. The history of `queryMayRecoverBeforeTheLastNodeListens` was tentative while every
+node was down, and is now stalled.

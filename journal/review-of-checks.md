@@ -42,7 +42,7 @@ figure in [simulation](../docs/simulation.md) was measured with them, so its `Fr
 | Sky Watch counted an on-time row with wrong values, but passed | **Too loose, tightened.** The reason given covers only `transient_alert`. Such a row of another family now breaks a promise. No run was repeated: of ten earlier reports, the eight with such rows had failed anyway. |
 | Sky Watch runs DuckDB only if the other gates pass | As strict. |
 
-These older gaps remain, because closing them needs runs on a quiet machine:
+These older gaps remained. The first two have been [closed](overload-scenarios.md#inexact-rows-in-an-overload) since.
 
 - Sky Watch reports `healthy_tentative_span_count` with a goal of 0, but passes with any value. Promise 1 excludes tentative output from jitter.
 - During `KILL_ALL`, the history checker accepts `tentative` where promise 5 says `stalled`.

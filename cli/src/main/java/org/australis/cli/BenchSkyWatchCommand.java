@@ -39,8 +39,8 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             names = "--scenario",
             paramLabel = "NAME",
             description =
-                    "healthy (the default), lossy, crashes, restarts, rolling-restart, region-split, half-split, storm, uplink,"
-                            + " disk-stall, cpu-throttle or hot-key.")
+                    "healthy (the default), lossy, crashes, restarts, rolling-restart, restart-all, region-split, half-split,"
+                            + " storm, uplink, disk-stall, cpu-throttle or hot-key.")
     String scenarioName = "healthy";
 
     @Mixin
@@ -73,7 +73,7 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
             converter = Converters.SecondsConverter.class,
             description =
                     "The load after the warm-up. Default: 10m for an outage, 2m for crashes, 30s for disk-stall and"
-                            + " cpu-throttle, 10s for hot-key, otherwise 1m.")
+                            + " cpu-throttle, 10s for hot-key, 5s for restart-all, otherwise 1m.")
     @Nullable
     Duration faultDuration;
 

@@ -282,7 +282,13 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Sends SIGKILL and waits for the exit. It does nothing if the node is not running. */
     public void killNode(String name) {
-        processes.killProcesses(List.of(config.getNode(name).name()));
+        killNodes(List.of(name));
+    }
+
+    /** Signals all of the nodes before it waits for their exits. */
+    public void killNodes(List<String> names) {
+        names.forEach(config::getNode);
+        processes.killProcesses(names);
     }
 
     public void pauseNode(String name) throws IOException {
@@ -302,6 +308,15 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills the node if it is running, and starts it again. It does not wait until the node listens. */
     public void restartNode(String name) throws IOException {
         restartNode(name, AotCache.listJvmOptions());
+    }
+
+    /** Kills those of the nodes that run, starts all of them, and returns when they listen. */
+    public void restartNodes(List<String> names) throws IOException {
+        killNodes(names);
+        for (String name : names) {
+            restartNode(name);
+        }
+        names.forEach(this::waitUntilNodeListens);
     }
 
     void restartNode(String name, List<String> cacheOptions) throws IOException {

@@ -55,21 +55,13 @@ final class FaultInjector {
         if (fault.kind() == FaultKind.PAUSE) {
             cluster.resumeNode(fault.nodes().getFirst());
         } else {
-            restartNodes(fault.nodes());
+            history.beginRestart(clock.readElapsed());
+            cluster.restartNodes(fault.nodes());
         }
         if (hasSplit) {
             cluster.sendWanCommand(new WanCommand.Heal());
         }
         return history.endFault(clock.readElapsed());
-    }
-
-    /** Kills the nodes that run, starts them, and returns when they listen. */
-    void restartNodes(List<String> nodes) throws IOException {
-        nodes.forEach(cluster::killNode);
-        for (String node : nodes) {
-            cluster.restartNode(node);
-        }
-        nodes.forEach(cluster::waitUntilNodeListens);
     }
 
     private Fault drawFault() {

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
+import org.australis.lab.cluster.HttpApi;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.Polling;
 import org.australis.runtime.ClusterDirectory;
@@ -80,7 +81,7 @@ public final class FaultRun {
         Workload workload = options.createWorkload();
         List<AustralisClient> clients = new ArrayList<>();
         try (LocalCluster cluster = LocalCluster.start(clusterPath, options.cluster());
-                HttpApi api = HttpApi.create(cluster)) {
+                HttpApi api = HttpApi.create(cluster.getDirectory(), Duration.ofNanos(TimingChecker.HTTP_TIMEOUT))) {
             cluster.getConfig()
                     .listRegions()
                     .forEach(region -> clients.add(AustralisClient.connect(cluster.getDirectory(), region)));
@@ -153,7 +154,7 @@ public final class FaultRun {
             progressListener.accept(fault
                     + (isCorrected ? ", stable at " : ", not stable, so the run ends at ")
                     + Workload.formatElapsed(clock.readElapsed()));
-            injector.restartNodes(reportExitedNodes());
+            cluster.restartNodes(reportExitedNodes());
             administrator.dropQuery(query, fault);
         }
     }
@@ -162,7 +163,7 @@ public final class FaultRun {
     private void replayRecords() throws IOException {
         reportExitedNodes();
         progressListener.accept("restarting every node to read the records again");
-        injector.restartNodes(cluster.listNodeNames());
+        cluster.restartNodes(cluster.listNodeNames());
         for (CheckedQuery query : CheckedQuery.values()) {
             subscribers.subscribeInRandomRegion(query.getName(), new SubscriberLog(query, "replay", null));
         }

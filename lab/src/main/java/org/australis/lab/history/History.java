@@ -1,6 +1,8 @@
 package org.australis.lab.history;
 
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The input and the faults of a run so far. Thread-safe. */
@@ -13,6 +15,7 @@ final class History {
     private final InputLog input = new InputLog();
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
     private final List<List<Replica>> placements = new CopyOnWriteArrayList<>();
+    private final Map<Integer, Long> restartTimesByFault = new ConcurrentHashMap<>();
 
     /** No time bound is checked before the elapsed time {@code warmupEnd}, since the JVMs are cold. */
     History(Workload workload, long warmupEnd) {
@@ -36,6 +39,17 @@ final class History {
     void beginFault(Fault fault, long start, List<Replica> placement) {
         placements.add(placement);
         faults.add(fault.withSpan(start, Fault.NOT_ENDED));
+    }
+
+    /** Records that the nodes which the last fault has killed are started from the elapsed time {@code time} on. */
+    void beginRestart(long time) {
+        restartTimesByFault.put(faults.size() - 1, time);
+    }
+
+    /** Returns the elapsed time until which a fault's killed nodes were all down. */
+    long getRestartTime(int faultIndex) {
+        return restartTimesByFault.getOrDefault(
+                faultIndex, faults.get(faultIndex).end());
     }
 
     /** Records the end of the last fault, and returns that fault. */

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeoutException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
+import org.australis.lab.cluster.HttpApi;
 
 /** Reads a query's events over HTTP, and resumes at a random node after a few seconds or after any error. */
 final class HttpSubscriber {

@@ -24,6 +24,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
+import org.australis.lab.cluster.HttpApi;
 import org.australis.lab.cluster.LocalCluster;
 
 /** Sends every site's segments in real time without waiting for acknowledgements, and records those. */

@@ -11,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscription;
+import org.australis.lab.cluster.HttpApi;
 import org.australis.lab.cluster.LocalCluster;
 
 /** Runs the subscribers of a run, and registers each with the checker. For one thread. */

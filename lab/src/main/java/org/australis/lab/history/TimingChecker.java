@@ -166,15 +166,23 @@ final class TimingChecker {
                     state -> !state.equals("stalled"),
                     "input was reachable during " + fault);
         }
-        if (cutOffCount == sites.size() && fault.kind() != FaultKind.KILL_ALL) {
-            requireState(Promise.STATUS, deadline, fault.end(), "stalled"::equals, "all input was cut off by " + fault);
-        } else if (cutOffCount > 0) {
+        if (cutOffCount > 0) {
+            // Input can reach the subscriber as soon as some nodes are back, which is before the end of the fault.
+            boolean killsAll = fault.kind() == FaultKind.KILL_ALL;
             requireState(
                     Promise.STATUS,
                     deadline,
-                    fault.kind() == FaultKind.KILL_ALL ? findRecoveryTime(deadline, fault.end()) : fault.end(),
+                    killsAll ? findRecoveryTime(deadline, fault.end()) : fault.end(),
                     state -> !state.equals("stable"),
                     "input was cut off by " + fault);
+            if (cutOffCount == sites.size()) {
+                requireState(
+                        Promise.STATUS,
+                        deadline,
+                        killsAll ? history.getRestartTime(faultIndex) : fault.end(),
+                        "stalled"::equals,
+                        "all input was cut off by " + fault);
+            }
         } else if (fault.kind() != FaultKind.SPLIT_AND_KILL
                 && regions.stream().noneMatch(fault.firstRegions()::contains)
                 && (fault.kind() != FaultKind.PARTIAL_SPLIT

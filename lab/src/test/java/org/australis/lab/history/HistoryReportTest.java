@@ -38,6 +38,7 @@ class HistoryReportTest {
     Path outputDirectory;
 
     private final List<String> progressLines = new ArrayList<>();
+    private long restartTime = Long.MAX_VALUE;
     private CheckedQuery query = CheckedQuery.TUMBLING;
     private List<Observation> events = createEvents();
     private Fault fault = new Fault(
@@ -181,7 +182,22 @@ class HistoryReportTest {
     @Test
     void queryMayRecoverBeforeTheLastNodeListens() {
         fault = new Fault(FaultKind.KILL_ALL, List.of("r01-n01"), List.of(), List.of(), fault.start(), 17 * SECOND);
+        restartTime = 14 * SECOND;
+        events.removeIf(event -> event.elapsed() < restartTime && event.type() == Observation.Type.TENTATIVE);
+        events.removeIf(
+                event -> event.type() == Observation.Type.UNDO && event.to() < Workload.START_TIME + restartTime);
+        for (long elapsed = 6 * SECOND; elapsed < restartTime; elapsed += SECOND) {
+            insertStatus("stalled", elapsed);
+        }
+        insertStatus("tentative", restartTime);
         assertThat(findViolations()).isEmpty();
+    }
+
+    @Test
+    void tentativeStateWhileEveryNodeIsDownIsFound() {
+        fault = new Fault(FaultKind.KILL_ALL, List.of("r01-n01"), List.of(), List.of(), fault.start(), 17 * SECOND);
+        restartTime = 14 * SECOND;
+        assertViolation(Promise.STATUS, "all input was cut off by KILL_ALL");
     }
 
     @Test
@@ -297,6 +313,8 @@ class HistoryReportTest {
             history.getInput().addTick(generateTick(tick), elapsed);
             if (elapsed == fault.start()) {
                 history.beginFault(fault, elapsed, replicas);
+            } else if (elapsed == restartTime) {
+                history.beginRestart(elapsed);
             } else if (elapsed == fault.end()) {
                 history.endFault(elapsed);
             }

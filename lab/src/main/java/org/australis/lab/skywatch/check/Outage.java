@@ -3,7 +3,7 @@ package org.australis.lab.skywatch.check;
 import java.util.List;
 
 /**
- * A network fault, in wall-clock nanoseconds. A command takes effect at some time between its start and its end.
+ * A network fault or the downtime of all nodes, in wall-clock nanoseconds. A command takes effect at some time between its start and its end.
  *
  * @param components the groups of regions that can reach each other during the fault; a region in none reaches all
  * @param sourcesDisconnected whether every source is cut off from every node

@@ -36,6 +36,14 @@ public final class BenchmarkReport {
         figures.add(new Figure(name, rounded, goal));
     }
 
+    /** Adds a count of events, each of which breaks a promise. {@code complaint} follows the count in the message. */
+    void addForbiddenCount(String name, long count, String complaint) {
+        addFigure(name, count, "0");
+        if (count > 0) {
+            addBrokenPromise(count + " " + complaint);
+        }
+    }
+
     void addGateFailures(List<String> descriptions) {
         gateFailures.addAll(descriptions);
     }
@@ -77,7 +85,7 @@ public final class BenchmarkReport {
             String goal = figure.goal().isEmpty() ? "" : "  goal: " + figure.goal();
             text.append(String.format(Locale.ROOT, "%-42s %14s%s%n", figure.name(), formatFigure(figure.name()), goal));
         }
-        appendSection(text, "Rows that were not fresh", violationSummary, Integer.MAX_VALUE);
+        appendSection(text, "Rows that were late or wrong", violationSummary, Integer.MAX_VALUE);
         appendSection(text, "GATE FAILED", gateFailures, MAX_PRINTED_FAILURES);
         appendSection(text, "BROKEN PROMISES", brokenPromises, MAX_PRINTED_FAILURES);
         return text.append(hasPassed() ? "\nPASSED: the gate and every promise\n" : "")

@@ -9,6 +9,7 @@ import org.australis.lab.skywatch.check.FreshnessChecker;
 import org.australis.lab.skywatch.check.RequiredRows;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
 import org.australis.lab.skywatch.check.TentativeAccuracy;
+import org.australis.lab.skywatch.check.TentativeRowChecker;
 import org.australis.lab.skywatch.check.Violation;
 import org.australis.lab.skywatch.reference.InputView;
 import org.australis.lab.skywatch.reference.QueryResult;
@@ -34,7 +35,10 @@ final class FreshnessStatistics {
     long unmeasuredViolationCount;
     /** The measured late and missing rows that were due while the fault overloaded their query. */
     long overloadViolationCount;
-    /** The measured inexact rows whose values are equal over every admissible input. */
+
+    /** The measured inexact rows that were due while the fault overloaded their query. Their exact values were late. */
+    long overloadInexactCount;
+    /** The other measured inexact rows whose values are equal over every admissible input. */
     long wrongValueCount;
 
     private final RunRecord run;
@@ -66,7 +70,10 @@ final class FreshnessStatistics {
                 .orElseGet(() -> RequiredRows.selectAll(complete));
         FreshnessChecker checker = new FreshnessChecker(history, complete);
         TentativeAccuracy subscriptionAccuracy = checker.measureAccuracy();
+        List<Violation> wrongRows =
+                new TentativeRowChecker(history, complete, run.input().traffic()).findViolations();
         synchronized (this) {
+            wrongRows.forEach(violation -> violations.addViolation(violation, complete));
             accuracy = accuracy.add(subscriptionAccuracy);
             checker.measureLatencies(
                     requiredRows, run.input().getEndTime(), new Recorder(history.getQuery(), complete));
@@ -120,9 +127,7 @@ final class FreshnessStatistics {
         public void onViolation(Violation violation) {
             violations.addViolation(violation, complete);
             if (violation.kind() == Violation.Kind.INEXACT) {
-                if (violation.dueTime() >= measurementStart && query.family() != QueryFamily.TRANSIENT_ALERT) {
-                    wrongValueCount++;
-                }
+                countInexactRow(violation.dueTime());
                 return;
             }
             timeline.getSecond(violation.dueTime()).violationCount++;
@@ -134,8 +139,20 @@ final class FreshnessStatistics {
             overloadViolationCount += isOverloaded(violation.dueTime()) ? 1 : 0;
         }
 
+        /** Around an outage, a transient alert that is equal over the smallest and the largest view can differ between them. */
+        private void countInexactRow(long dueTime) {
+            if (dueTime < measurementStart || (run.outage() != null && query.family() == QueryFamily.TRANSIENT_ALERT)) {
+                return;
+            }
+            if (isOverloaded(dueTime)) {
+                overloadInexactCount++;
+            } else {
+                wrongValueCount++;
+            }
+        }
+
         private boolean isOverloaded(long dueTime) {
-            return run.options().scenario().overloadsFamily(query.family())
+            return run.options().scenario().overloadsQuery(query, run.input().traffic())
                     && dueTime >= run.faultSpan().from() - query.maxDelayNanos()
                     && dueTime < run.faultSpan().to() + FAULT_SETTLING_NANOS;
         }

@@ -10,8 +10,6 @@ import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.check.Reachability;
 import org.australis.lab.skywatch.check.StateHistory;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
-import org.australis.lab.skywatch.run.ResourceSample;
-import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.RunRecord;
 import org.australis.lab.skywatch.run.Scenario;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
@@ -19,10 +17,6 @@ import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 /** The figures and promises on states: tentative spans, stalls, containment and correction. */
 final class RecoveryFigures {
     private static final double CONTAINMENT_BOUND_SECONDS = 5;
-    private static final double BACKLOG_TRANSFER_ALLOWANCE = 1.5;
-    private static final double BACKLOG_WORK_ALLOWANCE = 1.3;
-    /** The size of the values of one detection. */
-    private static final int TUPLE_BYTES = 60;
 
     private final RunRecord run;
     private final BenchmarkReport report;
@@ -35,11 +29,12 @@ final class RecoveryFigures {
     void addFigures(long measurementStart) {
         long endTime = run.input().getEndTime();
         Outage outage = run.outage();
-        report.addFigure(
+        addStartupTime();
+        report.addForbiddenCount(
                 "healthy_tentative_span_count",
                 sumOverStates(states -> states.countTentativeSpans(
                         measurementStart, run.faultSpan().from())),
-                "0");
+                "tentative spans were sent without a fault");
         report.addFigure(
                 "tentative_span_count",
                 sumOverStates(states -> states.countTentativeSpans(measurementStart, Timestamps.END)));
@@ -63,66 +58,35 @@ final class RecoveryFigures {
                 .sum();
     }
 
+    /** Every subscription must be stable and current before the fault, whatever part of the warm-up is measured. */
+    private void addStartupTime() {
+        long startTime = run.input().getStartTime();
+        long faultStart = run.faultSpan().from();
+        double seconds = findWorstSeconds(
+                run.subscriptions(),
+                history -> Timestamps.subtract(
+                        Math.max(
+                                history.findRecoveryTime(startTime),
+                                new StateHistory(history.listReceipts()).findStabilizationTime(startTime, faultStart)),
+                        startTime),
+                _ -> (faultStart - startTime) / 1e9,
+                "were not stable and current by the end of the healthy load");
+        report.addFigure("startup_seconds", seconds);
+    }
+
     private void addCorrectionTime() {
         if (run.options().scenario() == Scenario.HEALTHY) {
             report.addFigure("correction_seconds", 0.0);
             return;
         }
         long faultEnd = run.faultSpan().to();
-        double bound = computeCorrectionBoundSeconds();
+        double bound = CorrectionBound.addFigures(run, report);
         double seconds = findWorstSeconds(
                 run.subscriptions(),
                 history -> Timestamps.subtract(history.findRecoveryTime(faultEnd), faultEnd),
                 _ -> bound,
-                "were not stable and current within " + Math.round(bound) + " s of the end of the fault");
-        report.addFigure("correction_seconds", seconds, String.valueOf(Math.round(bound)));
-    }
-
-    private double computeCorrectionBoundSeconds() {
-        return switch (run.options().scenario()) {
-            case CPU_THROTTLE -> computeOverloadBoundSeconds(1 - Scenario.THROTTLED_CPU_SHARE);
-            case HOT_KEY -> computeOverloadBoundSeconds(SkyWatchTraffic.HOT_KEY_RATE_SHARE);
-            default -> computeOutageBoundSeconds();
-        };
-    }
-
-    /**
-     * The bound grows with the time that the spare cores or the spare bandwidth need for the backlog, which costs as much as
-     * {@code backlogShare} of the healthy load for the duration of the fault.
-     */
-    private double computeOverloadBoundSeconds(double backlogShare) {
-        RunOptions options = run.options();
-        ResourceSample start = run.resources().steady();
-        ResourceSample end = run.resources().faultStart();
-        double spareCores = Runtime.getRuntime().availableProcessors()
-                - end.computeRate(
-                        start, sample -> sample.nodeCpuNanos() + sample.emulatorCpuNanos() + sample.harnessCpuNanos());
-        double wanBitsPerSecond = end.computeRate(start, ResourceSample::wanByteCount) * Byte.SIZE * Timestamps.SECOND;
-        double spareBitsPerSecond = (double) options.cluster().uplinkBitsPerSecond()
-                        * options.cluster().regionCount()
-                - wanBitsPerSecond;
-        double loadPerSpareCapacity = Math.max(
-                end.computeRate(start, ResourceSample::nodeCpuNanos) / spareCores,
-                wanBitsPerSecond / spareBitsPerSecond);
-        return options.scenario().getCorrectionBound().toSeconds()
-                + BACKLOG_WORK_ALLOWANCE
-                        * backlogShare
-                        * options.faultDuration().toSeconds()
-                        * loadPerSpareCapacity;
-    }
-
-    /** The bound grows if the backlog needs longer to pass one uplink. */
-    private double computeOutageBoundSeconds() {
-        RunOptions options = run.options();
-        double backlogShare = options.scenario() == Scenario.REGION_SPLIT
-                ? 1.0 / options.cluster().regionCount()
-                : 1;
-        double backlogBits = run.outage() == null
-                ? 0
-                : backlogShare * options.rate() * options.faultDuration().toSeconds() * TUPLE_BYTES * Byte.SIZE;
-        return Math.max(
-                (double) options.scenario().getCorrectionBound().toSeconds(),
-                BACKLOG_TRANSFER_ALLOWANCE * backlogBits / options.cluster().uplinkBitsPerSecond());
+                String.format(Locale.ROOT, "were not stable and current within %.1f s of the end of the fault", bound));
+        report.addFigure("correction_seconds", seconds, "correction_bound_seconds");
     }
 
     /** A subscription that no input reaches must be told within max_delay of the first boundary that it misses. */

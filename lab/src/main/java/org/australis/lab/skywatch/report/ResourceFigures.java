@@ -3,9 +3,12 @@ package org.australis.lab.skywatch.report;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import org.HdrHistogram.Histogram;
+import org.australis.core.time.Span;
 import org.australis.lab.skywatch.run.GcPause;
 import org.australis.lab.skywatch.run.LoadFigures;
+import org.australis.lab.skywatch.run.MetricHistory;
 import org.australis.lab.skywatch.run.ResourceSample;
 import org.australis.lab.skywatch.run.RunRecord;
 import org.australis.lab.skywatch.run.Scenario;
@@ -39,6 +42,11 @@ final class ResourceFigures {
         report.addFigure(
                 "fault_cpu_cores",
                 hasFault ? resources.end().computeRate(faultStart, ResourceSample::nodeCpuNanos) : null);
+        addWorkFigures("healthy_", steady, faultStart, resources.metrics(), report);
+        if (hasFault) {
+            addWorkFigures("fault_", faultStart, resources.end(), resources.metrics(), report);
+        }
+        report.addFigure("max_unacknowledged_segment_count", load.maxUnacknowledgedSegmentCount());
         addMemoryFigures(run, report);
         report.addFigure(
                 "wan_bytes", resources.end().wanByteCount() - resources.start().wanByteCount());
@@ -54,6 +62,37 @@ final class ResourceFigures {
                 resources.end().harnessPauseMillis() - resources.start().harnessPauseMillis());
         report.addFigure("p99_generator_lateness_ms", getMillis(load.lateness(), 99));
         report.addFigure("max_generator_lateness_ms", getMillis(load.lateness(), 100));
+    }
+
+    /** Adds the work per input row, the queues and the sync time between two samples. */
+    private static void addWorkFigures(
+            String prefix, ResourceSample start, ResourceSample end, MetricHistory metrics, BenchmarkReport report) {
+        Span span = new Span(start.time(), end.time());
+        double tupleCount = (double) (end.tupleCount() - start.tupleCount());
+        ToDoubleFunction<String> sumIncreases =
+                name -> metrics.summarizeIncreases(name, span).getSum();
+        report.addFigure(
+                prefix + "step_rows_per_input_row",
+                sumIncreases.applyAsDouble("australis_step_rows_total") / tupleCount);
+        report.addFigure(
+                prefix + "cpu_microseconds_per_input_row",
+                (end.nodeCpuNanos() - start.nodeCpuNanos()) / 1e3 / tupleCount);
+        report.addFigure(prefix + "wan_bytes_per_input_row", (end.wanByteCount() - start.wanByteCount()) / tupleCount);
+        report.addFigure(
+                prefix + "mean_sync_ms",
+                1e3
+                        * sumIncreases.applyAsDouble("australis_disk_sync_seconds_total")
+                        / sumIncreases.applyAsDouble("australis_disk_syncs_total"));
+        report.addFigure(prefix + "max_disk_queue_bytes", metrics.findMaximum("australis_disk_queue_bytes", span));
+        report.addFigure(
+                prefix + "max_loop_utilization",
+                metrics.summarizeIncreases("australis_event_loop_busy_seconds_total", span)
+                                .getMax()
+                        * 1e9
+                        / (span.to() - span.from()));
+        report.addFigure(
+                prefix + "loop_stall_count",
+                Math.round(sumIncreases.applyAsDouble("australis_event_loop_stalls_total")));
     }
 
     private static void addMemoryFigures(RunRecord run, BenchmarkReport report) {

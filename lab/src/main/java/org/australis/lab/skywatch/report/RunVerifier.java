@@ -74,6 +74,7 @@ public final class RunVerifier {
         writeDiagnostics(freshness);
         if (report.listGateFailures().isEmpty()) {
             addLatencyFigures(freshness);
+            addTentativeRowFigures(freshness.violations);
             new RecoveryFigures(run, report).addFigures(measurementStart);
             ResourceFigures.addFigures(run, report);
         }
@@ -144,6 +145,7 @@ public final class RunVerifier {
         report.addFigure("overload_violation_count", freshness.overloadViolationCount);
         report.addFigure("unmeasured_violation_count", freshness.unmeasuredViolationCount);
         report.addFigure("inexact_row_count", freshness.violations.countViolations(Violation.Kind.INEXACT));
+        report.addFigure("overload_inexact_row_count", freshness.overloadInexactCount);
         report.addFigure("max_latency_ms", freshness.maxLatencyNanos / 1e6, "max_delay");
         report.addFigure("p50_latency_ms", ResourceFigures.getMillis(freshness.alertLatency, 50));
         report.addFigure("p99_latency_ms", ResourceFigures.getMillis(freshness.alertLatency, 99), "500");
@@ -155,6 +157,17 @@ public final class RunVerifier {
                 ResourceFigures.getMillis(freshness.scatteredHealthyStableLatency, 99));
         report.addFigure("tentative_precision", freshness.accuracy.computePrecision());
         report.addFigure("tentative_recall", freshness.accuracy.computeRecall());
+    }
+
+    private void addTentativeRowFigures(ViolationLog violations) {
+        report.addForbiddenCount(
+                "untrue_row_count",
+                violations.countViolations(Violation.Kind.UNTRUE),
+                "tentative rows are the result of no subset of the input");
+        report.addForbiddenCount(
+                "unnamed_missing_input_row_count",
+                violations.countViolations(Violation.Kind.UNNAMED),
+                "tentative rows differ from the record, but name no missing input");
     }
 
     private void writeDiagnostics(FreshnessStatistics freshness) throws IOException {

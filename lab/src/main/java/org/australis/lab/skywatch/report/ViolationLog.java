@@ -62,7 +62,7 @@ final class ViolationLog {
                     subscription,
                     (violation.dueTime() - startTime) / 1e9,
                     violation.latencyNanos() == Timestamps.END ? "" : violation.latencyNanos() / Timestamps.MILLISECOND,
-                    result.formatRow(violation.rows(), violation.row()),
+                    violation.rows().isEmpty() ? "" : result.formatRow(violation.rows(), violation.row()),
                     violation.tentativeRow().isEmpty() ? "" : result.formatRow(violation.tentativeRow(), 0));
             examplesByDueTime.add(Map.entry(violation.dueTime(), line));
         }

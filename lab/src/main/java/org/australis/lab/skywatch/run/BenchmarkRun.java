@@ -60,7 +60,7 @@ public final class BenchmarkRun {
         this.options = options;
         this.listener = listener;
         this.outputDirectory = outputDirectory;
-        monitor = new ResourceMonitor(cluster, clock);
+        monitor = new ResourceMonitor(cluster, clock, load::countTuples);
     }
 
     public RunRecord executeRun() throws IOException {
@@ -68,11 +68,12 @@ public final class BenchmarkRun {
         try (AustralisClient client =
                         AustralisClient.connect(cluster.getDirectory(), LocalClusterOptions.formatRegionName(0));
                 subscribers;
-                load) {
+                load;
+                MetricScraper scraper = new MetricScraper(cluster.getDirectory(), clock)) {
             listener.onPhase(RunListener.Phase.CREATING_QUERIES);
             createWorkload(client);
             Placement placement = connectClients(client);
-            return applyLoad(client, placement);
+            return applyLoad(client, placement, scraper.getHistory());
         }
     }
 
@@ -97,10 +98,12 @@ public final class BenchmarkRun {
         if (!waitForSubscribers(SubscriptionHistory::hasStarted, SETUP_TIMEOUT, "started", client)) {
             throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the subscriptions did not start");
         }
-        return new Placement(cluster.getConfig(), saveStatus(client, "status-before-load.json"));
+        return new Placement(
+                cluster.getConfig(),
+                saveStatus(client, "status-before-load.json").queries());
     }
 
-    private RunRecord applyLoad(AustralisClient client, Placement placement) throws IOException {
+    private RunRecord applyLoad(AustralisClient client, Placement placement, MetricHistory metrics) throws IOException {
         compileGenerator();
         long earliestStart = clock.getTime() + LoadGenerator.LEAD_IN_TICKS * SkyWatchTraffic.TICK_DURATION;
         long startTime = Math.ceilDiv(earliestStart, Timestamps.SECOND) * Timestamps.SECOND;
@@ -125,7 +128,13 @@ public final class BenchmarkRun {
             SkyWatchInput input = new SkyWatchInput(traffic, closeStreams(client));
 
             RunRecord.Resources resources = new RunRecord.Resources(
-                    startSample, steadySample, faultSample, endSample, monitor.updatePeakDiskBytes(), readGcPauses());
+                    startSample,
+                    steadySample,
+                    faultSample,
+                    endSample,
+                    monitor.updatePeakDiskBytes(),
+                    readGcPauses(),
+                    metrics);
             LoadFigures loadFigures = load.collectFigures(new Span(startTime, faultSpan.from() - Timestamps.SECOND));
             List<String> exitedNodes = cluster.listNodeNames().stream()
                     .filter(node -> cluster.findProcess(node).isEmpty())
@@ -172,6 +181,7 @@ public final class BenchmarkRun {
                     processFaults.restartNodes(options.restartNodes());
                 }
             }
+            case RESTART_ALL -> outage = processFaults.restartAllNodes(options);
             case DISK_STALL -> {
                 DiskStall stall = new DiskStall(outputDirectory);
                 stall.setStalled(true);

@@ -10,6 +10,7 @@ import org.HdrHistogram.Histogram;
 public record LoadFigures(
         long tupleCount,
         long unacknowledgedSegmentCount,
+        long maxUnacknowledgedSegmentCount,
         Histogram lateness,
         Histogram healthyAcknowledgementLatency,
         Histogram acknowledgementLatency) {}

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -40,6 +41,7 @@ final class LoadGenerator implements AutoCloseable {
     private final Histogram latenessMicros = new ConcurrentHistogram(2);
     private final List<AcknowledgementLog> acknowledgementLogs = new ArrayList<>();
     private final AtomicLong unacknowledgedCount = new AtomicLong();
+    private final LongAccumulator maxUnacknowledgedCount = new LongAccumulator(Math::max, 0);
     private final LongAdder tupleCount = new LongAdder();
     private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
     private final List<Thread> threads = new ArrayList<>();
@@ -127,7 +129,7 @@ final class LoadGenerator implements AutoCloseable {
     }
 
     private void sendSegment(SiteSource source, long from, long to, Batch rows, AcknowledgementLog log) {
-        unacknowledgedCount.incrementAndGet();
+        maxUnacknowledgedCount.accumulate(unacknowledgedCount.incrementAndGet());
         tupleCount.add(rows.rowCount());
         var _ = source.source().send(source.streams(), from, to, rows).whenComplete((_, error) -> {
             if (error != null) {
@@ -160,6 +162,10 @@ final class LoadGenerator implements AutoCloseable {
         return threads.stream().noneMatch(Thread::isAlive) && unacknowledgedCount.get() == 0;
     }
 
+    long countTuples() {
+        return tupleCount.sum();
+    }
+
     long countUnacknowledgedSegments() {
         return unacknowledgedCount.get();
     }
@@ -177,7 +183,12 @@ final class LoadGenerator implements AutoCloseable {
             log.recordLatencies(new Span(Timestamps.BEGINNING, Timestamps.END), allMicros);
         }
         return new LoadFigures(
-                tupleCount.sum(), unacknowledgedCount.get(), latenessMicros.copy(), healthyMicros, allMicros);
+                tupleCount.sum(),
+                unacknowledgedCount.get(),
+                maxUnacknowledgedCount.get(),
+                latenessMicros.copy(),
+                healthyMicros,
+                allMicros);
     }
 
     @Override

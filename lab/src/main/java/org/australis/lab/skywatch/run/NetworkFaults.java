@@ -5,12 +5,10 @@ import java.util.List;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.check.Outage;
-import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.wan.WanCommand;
 
 /** Cuts and heals the emulated network. */
 final class NetworkFaults {
-    private static final int IN_FLIGHT_TICKS = 2;
 
     private NetworkFaults() {}
 
@@ -38,11 +36,7 @@ final class NetworkFaults {
         long healEnd = clock.getTime();
         listener.onProgress("healed the network");
 
-        long longestDelay = options.cluster()
-                .wanProfile()
-                .createConditions(0, regionCount / 2, regionCount)
-                .computeMaxDelayNanos();
-        long inFlightNanos = longestDelay + IN_FLIGHT_TICKS * SkyWatchTraffic.TICK_DURATION;
-        return new Outage(cutStart, cutEnd, healStart, healEnd, components, disconnectsSources, inFlightNanos);
+        return new Outage(
+                cutStart, cutEnd, healStart, healEnd, components, disconnectsSources, options.computeInFlightNanos());
     }
 }

@@ -16,9 +16,9 @@ public final class Placement {
     private final ClusterConfig config;
     private final Map<String, List<ClusterStatus.FragmentStatus>> replicasByQuery = new TreeMap<>();
 
-    Placement(ClusterConfig config, ClusterStatus status) {
+    public Placement(ClusterConfig config, List<ClusterStatus.QueryStatus> queries) {
         this.config = config;
-        status.queries().forEach(query -> replicasByQuery.put(query.name(), query.fragments()));
+        queries.forEach(query -> replicasByQuery.put(query.name(), query.fragments()));
     }
 
     private List<ClusterStatus.FragmentStatus> listReplicas(String query) {

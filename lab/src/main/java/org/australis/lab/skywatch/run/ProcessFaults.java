@@ -15,9 +15,10 @@ import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.lab.cluster.LocalCluster;
+import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 
-/** Kills, pauses and restarts nodes, one at a time. */
+/** Kills, pauses and restarts nodes. */
 final class ProcessFaults {
     private static final Duration CRASH_PERIOD = Duration.ofSeconds(10);
     private static final Duration RESTART_PERIOD = Duration.ofSeconds(20);
@@ -63,6 +64,19 @@ final class ProcessFaults {
         for (String node : nodes) {
             injectFault(node, "", Fault.KILL, RESTART_PERIOD);
         }
+    }
+
+    /** No source reaches a node until the nodes listen again, so this is an outage. */
+    Outage restartAllNodes(RunOptions options) throws IOException {
+        long killStart = clock.getTime();
+        cluster.killNodes(cluster.listNodeNames());
+        long killEnd = clock.getTime();
+        listener.onProgress("killed every node");
+        clock.sleepUntil(killEnd + options.faultDuration().toNanos());
+        cluster.restartNodes(cluster.listNodeNames());
+        long listenTime = clock.getTime();
+        listener.onProgress("every node listens again");
+        return new Outage(killStart, killEnd, listenTime, listenTime, List.of(), true, options.computeInFlightNanos());
     }
 
     /** Each role is looked up when its turn comes, since the earlier faults change the replica sets. */

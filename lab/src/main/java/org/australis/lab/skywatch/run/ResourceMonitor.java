@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.wan.WanCommand;
 
@@ -15,12 +16,14 @@ import org.australis.lab.wan.WanCommand;
 final class ResourceMonitor {
     private final LocalCluster cluster;
     private final WallClock clock;
+    private final LongSupplier tupleCounter;
     /** Keeps the last reading of processes that have exited, so that totals never decrease. */
     private final Map<Long, Long> nodeCpuNanosByPid = new HashMap<>();
 
     private long peakDiskBytes;
 
-    ResourceMonitor(LocalCluster cluster, WallClock clock) {
+    ResourceMonitor(LocalCluster cluster, WallClock clock, LongSupplier tupleCounter) {
+        this.tupleCounter = tupleCounter;
         this.cluster = cluster;
         this.clock = clock;
     }
@@ -43,7 +46,8 @@ final class ResourceMonitor {
                         .filter(collector -> !collector.getName().matches(".*(Cycles|Concurrent).*"))
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum(),
-                cluster.sendWanCommand(new WanCommand.GetStatistics()).wanByteCount());
+                cluster.sendWanCommand(new WanCommand.GetStatistics()).wanByteCount(),
+                tupleCounter.getAsLong());
     }
 
     private static long readCpuNanos(ProcessHandle process) {

@@ -13,7 +13,8 @@ public record ResourceSample(
         long emulatorCpuNanos,
         long harnessCpuNanos,
         long harnessPauseMillis,
-        long wanByteCount) {
+        long wanByteCount,
+        long tupleCount) {
     /** Returns the growth of a counter per nanosecond since {@code earlier}. For CPU time that is a number of cores. */
     public double computeRate(ResourceSample earlier, ToLongFunction<ResourceSample> counter) {
         return (double) (counter.applyAsLong(this) - counter.applyAsLong(earlier)) / (time - earlier.time);

@@ -31,6 +31,7 @@ public record RunOptions(
         Duration recoveryTimeout,
         @Nullable Duration retention) {
     private static final int MAX_RATE = 20_000_000;
+    private static final int IN_FLIGHT_TICKS = 2;
 
     public RunOptions {
         if (rate < 1 || rate > MAX_RATE) {
@@ -64,5 +65,14 @@ public record RunOptions(
                 startTime,
                 new SkyWatchTraffic.Schedule(
                         ramp.toNanos() / SkyWatchTraffic.TICK_DURATION, faultTick, faultTick + hotKeyTickCount));
+    }
+
+    /** Returns the time after healing within which a source's live data can be expected at any node. */
+    long computeInFlightNanos() {
+        int regionCount = cluster.regionCount();
+        return cluster.wanProfile()
+                        .createConditions(0, regionCount / 2, regionCount)
+                        .computeMaxDelayNanos()
+                + IN_FLIGHT_TICKS * SkyWatchTraffic.TICK_DURATION;
     }
 }

@@ -39,7 +39,8 @@ public record RunRecord(
             ResourceSample faultStart,
             ResourceSample end,
             long peakDiskBytes,
-            List<GcPause> gcPauses) {}
+            List<GcPause> gcPauses,
+            MetricHistory metrics) {}
 
     /** Returns what the outage hid from a subscription, if there was an outage. */
     public Optional<Reachability> findReachability(SubscriptionHistory subscription) {

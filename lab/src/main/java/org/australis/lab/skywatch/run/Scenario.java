@@ -10,7 +10,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
-import org.australis.lab.skywatch.workload.QueryFamily;
+import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 
 /** The fault that follows the warm-up. */
@@ -25,6 +26,8 @@ public enum Scenario {
     RESTARTS(0),
     /** Every node is restarted, each as soon as it is safe to stop. It lasts until the last is back. */
     ROLLING_RESTART(0),
+    /** Every node is killed, and started again after the fault's duration. It lasts until the last one listens. */
+    RESTART_ALL(5),
     /** One region is cut off. */
     REGION_SPLIT(600),
     /** The first half of the regions is cut off from the second. */
@@ -67,19 +70,22 @@ public enum Scenario {
         return Duration.ofSeconds(defaultFaultSeconds);
     }
 
-    /** Returns the promised time from the end of the fault until every query is stable and current, with no large backlog. */
+    /** Returns the promised time from the end of the fault until every query is stable and current, with no large backlog.
+     * An overload has a bound that follows from its backlog. */
     public Duration getCorrectionBound() {
         return Duration.ofSeconds(
                 switch (this) {
-                    case CPU_THROTTLE, HOT_KEY -> 5;
                     case REGION_SPLIT, DISK_STALL -> 15;
                     default -> 30;
                 });
     }
 
-    /** Returns whether the fault can deny the queries of {@code family} the CPU time that timely rows need. */
-    public boolean overloadsFamily(QueryFamily family) {
-        return this == CPU_THROTTLE || (this == HOT_KEY && family.joinsStreams());
+    /** Returns whether the fault can deny {@code query} the CPU time that timely rows need. */
+    public boolean overloadsQuery(SkyWatchQuery query, SkyWatchTraffic traffic) {
+        return this == CPU_THROTTLE
+                || (this == HOT_KEY
+                        && query.family().joinsStreams()
+                        && query.regionIndexes().contains(traffic.getHotKeySite() / SkyWatchTraffic.SITES_PER_REGION));
     }
 
     /** Returns the region that {@code region-split} cuts off: r05, or the last if r05 is absent or has subscribers. */

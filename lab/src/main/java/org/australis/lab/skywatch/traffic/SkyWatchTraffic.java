@@ -78,6 +78,8 @@ public final class SkyWatchTraffic {
     private final int[] beamsByRank;
     private final double[] siteShares;
     private final Batch knownSources;
+    private final int hotKeySite;
+    private final int hotKeyCell;
 
     /**
      * Creates a generator.
@@ -105,6 +107,9 @@ public final class SkyWatchTraffic {
         cellsByRank = Distributions.drawPermutation(random, Distributions.CELL_COUNT);
         beamsByRank = Distributions.drawPermutation(random, BEAMS_PER_SITE);
         knownSources = drawKnownSources(random);
+        SplittableRandom keyRandom = createRandom(Sequence.HOT_KEY, 0, 0);
+        hotKeySite = keyRandom.nextInt(siteCount);
+        hotKeyCell = keyRandom.nextInt(Distributions.CELL_COUNT);
         siteShares = Arrays.stream(Distributions.drawPermutation(random, siteCount))
                 .mapToDouble(new ZipfDistribution(siteCount, 0.5)::getProbability)
                 .toArray();
@@ -112,6 +117,11 @@ public final class SkyWatchTraffic {
 
     public int siteCount() {
         return siteCount;
+    }
+
+    /** Returns the site that sends the hot key, if the schedule has one. */
+    public int getHotKeySite() {
+        return hotKeySite;
     }
 
     public long getTickStart(long tick) {
@@ -209,14 +219,9 @@ public final class SkyWatchTraffic {
 
     /** Appends rows as bright as interference on one sky cell of one site. Their DM is uniform, so few filters drop them. */
     private void appendHotKey(DetectionBuilder builder, int site, long tick) {
-        if (tick < schedule.firstHotKeyTick() || tick >= schedule.endHotKeyTick()) {
+        if (site != hotKeySite || tick < schedule.firstHotKeyTick() || tick >= schedule.endHotKeyTick()) {
             return;
         }
-        SplittableRandom keyRandom = createRandom(Sequence.HOT_KEY, 0, 0);
-        if (keyRandom.nextInt(siteCount) != site) {
-            return;
-        }
-        int cell = keyRandom.nextInt(Distributions.CELL_COUNT);
         SplittableRandom random = createRandom(Sequence.HOT_KEY_ROWS, site, tick);
         int rowCount = Distributions.drawPoisson(random, rate * HOT_KEY_RATE_SHARE / TICKS_PER_SECOND);
         for (int row = 0; row < rowCount; row++) {
@@ -224,7 +229,7 @@ public final class SkyWatchTraffic {
                     random,
                     drawTime(random, getTickStart(tick), TICK_DURATION),
                     beamsByRank[beamRanks.drawRank(random)],
-                    cell,
+                    hotKeyCell,
                     random.nextDouble(1, 1000),
                     drawInterferenceSnr(random));
         }

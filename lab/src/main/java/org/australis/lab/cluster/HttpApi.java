@@ -1,26 +1,26 @@
-package org.australis.lab.history;
+package org.australis.lab.cluster;
 
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.time.Duration;
 import org.australis.core.config.ClusterConfig;
-import org.australis.lab.cluster.LocalCluster;
+import org.australis.runtime.ClusterDirectory;
 
 /** Requests to the nodes' HTTP API. They bypass the WAN emulator, so the caller is in the node's region. */
-record HttpApi(HttpClient client, String token) implements AutoCloseable {
-    static HttpApi create(LocalCluster cluster) {
+public record HttpApi(HttpClient client, String token, Duration timeout) implements AutoCloseable {
+    public static HttpApi create(ClusterDirectory directory, Duration timeout) {
         HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-        if (cluster.getConfig().usesTls()) {
-            builder.sslContext(cluster.getDirectory().getCredentials().createHttpClientContext());
+        if (directory.readConfig().usesTls()) {
+            builder.sslContext(directory.getCredentials().createHttpClientContext());
         }
-        return new HttpApi(builder.build(), cluster.getDirectory().readToken());
+        return new HttpApi(builder.build(), directory.readToken(), timeout);
     }
 
-    HttpRequest.Builder createRequest(ClusterConfig.Node node, String path) {
+    public HttpRequest.Builder createRequest(ClusterConfig.Node node, String path) {
         return HttpRequest.newBuilder(URI.create(node.url() + path))
                 .header("Authorization", "Bearer " + token)
-                .timeout(Duration.ofNanos(TimingChecker.HTTP_TIMEOUT));
+                .timeout(timeout);
     }
 
     @Override

@@ -1,0 +1,210 @@
+package org.australis.lab.skywatch.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.skywatch.check.SubscriptionHistory;
+import org.australis.lab.skywatch.reference.InputView;
+import org.australis.lab.skywatch.reference.QueryResult;
+import org.australis.lab.skywatch.reference.ReferenceResults;
+import org.australis.lab.skywatch.reference.SkyWatchInput;
+import org.australis.lab.skywatch.run.LoadFigures;
+import org.australis.lab.skywatch.run.MetricHistory;
+import org.australis.lab.skywatch.run.Placement;
+import org.australis.lab.skywatch.run.ResourceSample;
+import org.australis.lab.skywatch.run.RunOptions;
+import org.australis.lab.skywatch.run.RunRecord;
+import org.australis.lab.skywatch.run.Scenario;
+import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.australis.lab.skywatch.workload.SkyWatchWorkload;
+import org.australis.lab.wan.WanProfile;
+import org.australis.protocol.feed.MissingInput;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Verifies synthetic runs of 30 s with one span per second. A fault lasts from 10 s to 15 s. */
+class RunVerifierTest {
+    private static final int SECOND_COUNT = 30;
+    private static final SkyWatchInput INPUT =
+            SkyWatchInput.createOffline(1, 2000, 1, Duration.ofSeconds(SECOND_COUNT));
+    private static final List<SkyWatchQuery> QUERIES =
+            SkyWatchWorkload.listQueries(1, Pattern.compile("sky_hotspot_00|brightest_00"));
+    private static final SkyWatchQuery AGGREGATE = QUERIES.getFirst();
+    private static final SkyWatchQuery TOP_N = QUERIES.getLast();
+    private static final ReferenceResults COMPLETE = ReferenceResults.computeComplete(INPUT, QUERIES);
+    private static final List<MissingInput> ABSENT_INPUT =
+            List.of(new MissingInput(MissingInput.Cause.ABSENT, "detections", "r01", List.of("0"), "", 0));
+
+    @TempDir
+    Path outputDirectory;
+
+    private SkyWatchQuery query = TOP_N;
+    private List<MissingInput> missing = ABSENT_INPUT;
+    private long now;
+
+    @Test
+    void healthyRunFailsOnATentativeSpan() throws Exception {
+        assertThat(verifyRun(Scenario.HEALTHY, 0, 0, rows -> rows).listBrokenPromises())
+                .isEmpty();
+        assertThat(verifyRun(Scenario.HEALTHY, 5, 6, rows -> rows).listBrokenPromises())
+                .containsExactly("1 tentative spans were sent without a fault");
+    }
+
+    @Test
+    void onlyAnOverloadOfTheQueryExcusesLateRows() throws Exception {
+        UnaryOperator<Batch> dropRows = _ -> Batch.EMPTY;
+        assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, dropRows).listBrokenPromises())
+                .isEmpty();
+        for (Scenario scenario : List.of(Scenario.DISK_STALL, Scenario.HOT_KEY)) {
+            assertThat(verifyRun(scenario, 11, 16, dropRows).listBrokenPromises())
+                    .containsExactly("30 required rows were late or missing");
+        }
+    }
+
+    @Test
+    void partialRowsPassOnlyInAnOverloadAndIfTheyNameMissingInput() throws Exception {
+        UnaryOperator<Batch> lowerRanks = rows -> editLongs(rows, "row_rank", rank -> Math.max(1, rank - 1));
+        BenchmarkReport report = verifyRun(Scenario.CPU_THROTTLE, 11, 16, lowerRanks);
+        assertThat(report.listBrokenPromises()).isEmpty();
+        assertThat(report.formatFigure("overload_inexact_row_count")).isEqualTo("27");
+        assertThat(verifyRun(Scenario.DISK_STALL, 11, 16, lowerRanks).listBrokenPromises())
+                .containsExactly("27 required rows arrived within max_delay only with other values");
+        missing = List.of(ABSENT_INPUT.getFirst().withCause(MissingInput.Cause.UNCOMMITTED));
+        assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, lowerRanks).listBrokenPromises())
+                .containsExactly("45 tentative rows differ from the record, but name no missing input");
+    }
+
+    @Test
+    void overloadExcusesNoRowThatNoSubsetGives() throws Exception {
+        assertUntrue(rows -> editLongs(rows, "row_rank", rank -> rank + 1));
+        assertUntrue(rows -> editLongs(rows, "ts", time -> time + Timestamps.MICROSECOND));
+        query = AGGREGATE;
+        assertUntrue(rows -> editLongs(rows, "hit_count", count -> count + 1));
+        assertUntrue(rows -> editLongs(rows, "site_count", count -> count - 1));
+        assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, rows -> editLongs(rows, "hit_count", count -> count - 1))
+                        .listBrokenPromises())
+                .isEmpty();
+    }
+
+    /** The nodes use so little CPU time that the bound is just over 5 s. */
+    @Test
+    void overloadMustEndWithinTheBoundOfItsBacklog() throws Exception {
+        BenchmarkReport report = verifyRun(Scenario.CPU_THROTTLE, 11, 22, rows -> rows);
+        assertThat(report.listBrokenPromises()).singleElement().asString().contains("not stable and current within 5.");
+        assertThat(report.formatFigure("backlog_cpu_seconds")).isEqualTo("0.375");
+        assertThat(new CorrectionBound.Backlog(300, 15, 3000, 1000).computeBoundSeconds())
+                .isEqualTo(31);
+        assertThat(new CorrectionBound.Backlog(300, 15, 3000, 100).computeBoundSeconds())
+                .isEqualTo(44);
+        assertThat(new CorrectionBound.Backlog(300, -1, 3000, 100).computeBoundSeconds())
+                .isEqualTo(5);
+    }
+
+    private void assertUntrue(UnaryOperator<Batch> edit) throws Exception {
+        assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, edit).listBrokenPromises())
+                .singleElement()
+                .asString()
+                .endsWith("tentative rows are the result of no subset of the input");
+    }
+
+    private Batch editLongs(Batch rows, String columnName, LongUnaryOperator edit) {
+        if (rows.isEmpty()) {
+            return rows;
+        }
+        int index = getResult().schema().indexOf(columnName);
+        Column[] columns = rows.columns().clone();
+        columns[index] =
+                new Column.Longs(Arrays.stream(rows.getLongs(index)).map(edit).toArray(), null);
+        return new Batch(rows.rowCount(), rows.times(), columns);
+    }
+
+    private QueryResult getResult() {
+        return COMPLETE.getResult(query, InputView.COMPLETE);
+    }
+
+    /** The seconds {@code [firstSecond, endSecond)} are tentative with the edited rows, and are corrected with the next one. */
+    private SubscriptionHistory createHistory(int firstSecond, int endSecond, UnaryOperator<Batch> edit) {
+        SubscriptionHistory history = new SubscriptionHistory(query, 0, () -> now, (_, _) -> {});
+        Batch rows = getResult().rows();
+        long stableFrontier = Timestamps.BEGINNING;
+        for (int second = 0; second < SECOND_COUNT; second++) {
+            long from = toTime(second);
+            long to = second == SECOND_COUNT - 1 ? Timestamps.END : toTime(second + 1);
+            now = toTime(second + 1) + SECOND / 10;
+            if (second >= firstSecond && second < endSecond) {
+                history.onEvent(new QueryEvent.Tentative(from, to, edit.apply(rows.slice(from, to)), missing));
+                continue;
+            }
+            if (second == endSecond && firstSecond < endSecond) {
+                history.onEvent(new QueryEvent.Undo(stableFrontier, from));
+            }
+            history.onEvent(new QueryEvent.Stable(stableFrontier, to, rows.slice(stableFrontier, to)));
+            stableFrontier = to;
+        }
+        return history;
+    }
+
+    private BenchmarkReport verifyRun(Scenario scenario, int firstSecond, int endSecond, UnaryOperator<Batch> edit)
+            throws Exception {
+        LocalClusterOptions cluster = new LocalClusterOptions(1, 1, WanProfile.RING);
+        RunOptions options = new RunOptions(
+                scenario,
+                1,
+                2000,
+                cluster,
+                List.of(query),
+                Duration.ZERO,
+                Duration.ofSeconds(10),
+                Duration.ofSeconds(5),
+                List.of(),
+                Duration.ZERO,
+                null);
+        Span faultSpan = scenario == Scenario.HEALTHY
+                ? new Span(INPUT.getEndTime(), INPUT.getEndTime())
+                : new Span(toTime(10), toTime(15));
+        RunRecord run = new RunRecord(
+                options,
+                INPUT,
+                new Placement(cluster.createConfig(IntStream.range(1, 10).iterator()), List.of()),
+                List.of(createHistory(firstSecond, endSecond, edit)),
+                faultSpan,
+                null,
+                new LoadFigures(0, 0, 0, new Histogram(2), new Histogram(2), new Histogram(2)),
+                new RunRecord.Resources(
+                        createSample(0),
+                        createSample(5),
+                        createSample(10),
+                        createSample(SECOND_COUNT),
+                        0,
+                        List.of(),
+                        new MetricHistory()),
+                List.of());
+        BenchmarkReport report = new RunVerifier(run, Duration.ZERO, outputDirectory, _ -> {}).verifyRun();
+        assertThat(report.listGateFailures()).isEmpty();
+        return report;
+    }
+
+    /** The nodes use 0.1 cores. */
+    private static ResourceSample createSample(int second) {
+        return new ResourceSample(toTime(second), second * SECOND / 10, 0, 0, 0, 0, second);
+    }
+
+    private static long toTime(int second) {
+        return INPUT.getStartTime() + second * SECOND;
+    }
+}
