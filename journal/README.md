@@ -29,6 +29,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [expression-code-generation](expression-code-generation.md) | Expression code generation |
 | [fail-stop](fail-stop.md) | Stopping after an escaped exception |
 | [failed-queries](failed-queries.md) | Failed replicas, lost state, and continuing without a gap |
+| [failure-detector](failure-detector.md) | One failure detector per peer |
 | [file-input](file-input.md) | File input |
 | [fork-and-rejoin](fork-and-rejoin.md) | A forked table is read once |
 | [freshness-check](freshness-check.md) | Checking freshness |
@@ -62,6 +63,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [overload-scenarios](overload-scenarios.md) | Injecting a stalled disk, a CPU limit and a hot key |
 | [incomparable-versions](incomparable-versions.md) | Two versions of a span at a subscriber; the deletion of bridges |
 | [partial-views](partial-views.md) | Replicas with different views |
+| [path-switching](path-switching.md) | Links that switch paths |
 | [pauses-and-holes](pauses-and-holes.md) | The agent through a pause, and holes after a restore |
 | [peer-comparison](peer-comparison.md) | Comparing with Flink, Jet and a hand-written loop |
 | [placement](placement.md) | Placement and the delay budget |

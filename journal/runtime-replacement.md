@@ -15,7 +15,7 @@ nothing would have been measured meanwhile. So each step replaces one layer, kee
 | 1. Complete output is [confirmed](confirmation.md), not recomputed | built | Lane promotion, the second computation after a late commit |
 | 2. Expensive steps run on [workers](worker-steps.md) | built | Unbounded operator work on the loop |
 | 3. Commits precede query work | built | Replication of backlog in background tasks |
-| 4. One failure detector per peer, and standing relays below the streams | planned | Relayed routes, bridges, hedges, the mode for tight bounds |
+| 4. One [failure detector](failure-detector.md) per peer, and [standing relays](path-switching.md) below the streams | built | Relayed routes, bridges and hedges. Tight bounds still read every ingest member. |
 | 5. Followers, and scans as ordinary fragments with a log | planned | Scans on demand, `Backlog.SKIP`, the consumer's spool quota |
 | 6. Groups: one stream between two nodes | planned | One feed, receiver and poll per query, region and chain |
 | 7. One revision rule, and incomparable versions at the subscriber | planned | `Reviser`, its pacer and snapshots, weights and ties |
@@ -28,7 +28,7 @@ in 5, `dataflow` in 6.
 
 | Interface | Operations | Contract |
 |---|---|---|
-| `PeerMonitor` (planned) | `getState(peer)`, a listener | The only source of "unreachable". A peer is `DIRECT`, `RELAYED` or `UNREACHABLE`, by the send time of its newest heartbeat. Late data changes nothing. |
+| `Peer` | `Session.getSilenceNanos`, `isPeerReachable`, `Messenger.isResponsive` | The only source of "unreachable". Any frame on any path is a heartbeat. Late data and a late observer change nothing. |
 | `OutputLog` (planned) | `append(segment)`, `confirm(span, digest)`, `read(span, priority)`, `trim(time)` | One per fragment. It is durable for a stage and a capped cache for a scan. A read below its start is answered by a replay job. |
 | `GroupStream` (planned) | The producer sends `Tick(to, sendTime, watermarks, absentSites, payloads)`. The consumer sends `Resume(cursor)` and credit. | Ticks are contiguous. A payload exists only for a query with rows. There is one watermark and one set of absent sites for each distinct set of input streams. |
 | `FragmentInput`, `FragmentOutput` | As built | A change of input is reported before the stable frontier passes it. |

@@ -81,10 +81,6 @@ final class StageInputs implements FragmentInput {
                 addStageChannels(port, producers.get(port).index());
             }
         }
-        // With a single channel, one replica's view always contains the other's.
-        if (channels.size() > 1) {
-            scanReceivers.forEach(FeedReceiver::enableRelays);
-        }
     }
 
     SUnion getUnion() {

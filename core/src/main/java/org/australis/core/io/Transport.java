@@ -8,7 +8,7 @@ public interface Transport {
 
     /** One end of a connection. */
     interface Connection {
-        /** Sends a frame and takes ownership of the array. The caller limits the bytes in flight. */
+        /** Sends a frame, whose array nobody modifies afterwards. The caller limits the bytes in flight. */
         void send(byte[] frame);
 
         /**

@@ -61,11 +61,11 @@ public final class FeedReceiver {
     private final Endpoint endpoint;
     private final FeedId feedId;
     private final Feed feed;
-    private final Mode mode;
+
     private final Listener listener;
     private final BacklogFetcher fetcher;
     private final ConfirmationQueue confirmations;
-    private final RelayedRoutes relayedRoutes;
+
     private final ReplicaSelector selector;
     private final StallDetector stallDetector = new StallDetector();
     private final RecentVersions recentVersions = new RecentVersions();
@@ -74,9 +74,6 @@ public final class FeedReceiver {
     private Span acceptedSpan = new Span(Timestamps.BEGINNING, Timestamps.END);
     private long spanEnd = Timestamps.END;
 
-    private long lastHealthyNanos;
-
-    private boolean usesRelays;
     private @Nullable SegmentMerger merger;
     private boolean closed;
 
@@ -84,19 +81,12 @@ public final class FeedReceiver {
         this.endpoint = endpoint;
         this.feedId = feedId;
         this.feed = feed;
-        this.mode = mode;
+
         this.listener = listener;
         selector = new ReplicaSelector(this, endpoint, feed, mode);
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
         confirmations =
                 new ConfirmationQueue(endpoint.environment(), this::applyConfirmation, () -> acceptProgress(false));
-        relayedRoutes = new RelayedRoutes(this, endpoint);
-        lastHealthyNanos = endpoint.monotonicNanos();
-    }
-
-    /** Also subscribes through third regions: always under ALL_REPLICAS, and otherwise while no replica delivers. */
-    public void enableRelays() {
-        usesRelays = true;
     }
 
     /** Stores segments through {@code newMerger} instead of {@link Feed#accept}. */
@@ -124,10 +114,6 @@ public final class FeedReceiver {
     public void setReplicas(List<String> nodeNames) {
         if (!closed && !nodeNames.equals(selector.getReplicaNames())) {
             selector.setReplicas(nodeNames);
-            if (usesRelays) {
-                relayedRoutes.setReplicas(nodeNames);
-                updateRelays();
-            }
         }
     }
 
@@ -137,7 +123,6 @@ public final class FeedReceiver {
             return;
         }
         selector.poll();
-        updateRelays();
         for (Segment segment :
                 recentVersions.removeDueSegments(selector.getActiveUpstreams(), endpoint.monotonicNanos())) {
             if (!closed && !feed.findSpansLackingInputOf(segment).isEmpty()) {
@@ -238,18 +223,10 @@ public final class FeedReceiver {
         confirmations.clear();
         fetcher.close();
         selector.close();
-        relayedRoutes.close();
     }
 
     FeedId getFeedId() {
         return feedId;
-    }
-
-    /** After healing, relayed routes open together with the direct ones, which should deliver first. */
-    long findRelayDelay() {
-        return mode == Mode.ALL_REPLICAS || endpoint.monotonicNanos() - lastHealthyNanos <= LONG_OUTAGE_NANOS
-                ? 0
-                : HEDGE_SILENCE_NANOS;
     }
 
     void subscribe(Upstream upstream) {
@@ -328,26 +305,6 @@ public final class FeedReceiver {
         return Math.max(segment.from(), acceptedSpan.from()) < Math.min(segment.to(), acceptedSpan.to())
                 ? segment.slice(acceptedSpan.from(), acceptedSpan.to())
                 : null;
-    }
-
-    private void updateRelays() {
-        if (!usesRelays) {
-            return;
-        }
-        boolean anyProducing = false;
-        boolean anySilent = false;
-        for (Upstream upstream : selector.getUpstreams()) {
-            anyProducing |= upstream.isProducing(HEDGE_SILENCE_NANOS);
-            anySilent |= !upstream.isConnecting() && !upstream.isResponsive(HEDGE_SILENCE_NANOS);
-        }
-        lastHealthyNanos = anyProducing ? endpoint.monotonicNanos() : lastHealthyNanos;
-        if (mode == Mode.ALL_REPLICAS) {
-            relayedRoutes.openAllRoutes();
-        } else if (anySilent && !anyProducing) {
-            relayedRoutes.openUsableRoutes();
-        } else {
-            relayedRoutes.close();
-        }
     }
 
     private void updateFeed(Segment segment, Supplier<List<Span>> update, long originNanos, boolean isLive) {

@@ -190,7 +190,7 @@ final class ReplicaSelector {
             Upstream upstream = obsolete.stream()
                     .filter(candidate -> candidate.getNodeName().equals(nodeName))
                     .findFirst()
-                    .orElseGet(() -> new Upstream(receiver, endpoint, nodeName, null, isActive));
+                    .orElseGet(() -> new Upstream(receiver, endpoint, nodeName, isActive));
             obsolete.remove(upstream);
             selected.add(upstream);
         }

@@ -1,10 +1,10 @@
 package org.australis.protocol.exchange;
 
 import java.util.List;
-import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.protocol.Endpoint;
+import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.FeedRequest;
 import org.australis.protocol.feed.MissingInput;
@@ -31,7 +31,7 @@ final class Upstream implements SessionHandler {
     private final FeedReceiver receiver;
     private final Endpoint endpoint;
     private final String nodeName;
-    private final @Nullable String relayRegion;
+
     private final Session session;
     private final long createdNanos;
     private boolean hasAnswered;
@@ -52,19 +52,18 @@ final class Upstream implements SessionHandler {
     private List<MissingInput> lastMissing = List.of();
     private @Nullable String failure;
 
-    private Scheduler.@Nullable Timer subscriptionTimer;
-
-    Upstream(
-            FeedReceiver receiver, Endpoint endpoint, String nodeName, @Nullable String relayRegion, boolean isActive) {
+    Upstream(FeedReceiver receiver, Endpoint endpoint, String nodeName, boolean isActive) {
         this.isActive = isActive;
-        this.relayRegion = relayRegion;
+
         this.receiver = receiver;
         this.endpoint = endpoint;
         this.nodeName = nodeName;
         createdNanos = endpoint.monotonicNanos();
-        session = relayRegion == null
-                ? endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this)
-                : endpoint.messenger().connectThroughRegion(relayRegion, nodeName, Service.FEED, this);
+        session = endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this);
+        // The replicas of a stage are in different regions, but a region's input may be reachable only through a relay.
+        if (receiver.getFeedId() instanceof FeedId.Scan) {
+            session.keepStandbyRelays();
+        }
     }
 
     String getNodeName() {
@@ -178,12 +177,7 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onOpen(Session opened) {
-        long delayNanos = relayRegion == null ? 0 : receiver.findRelayDelay();
-        if (delayNanos == 0) {
-            receiver.subscribe(this);
-        } else {
-            subscriptionTimer = endpoint.scheduler().schedule(delayNanos, () -> receiver.subscribe(this));
-        }
+        receiver.subscribe(this);
     }
 
     @Override
@@ -193,12 +187,7 @@ final class Upstream implements SessionHandler {
             message = continuation.withMissing(lastMissing);
         }
         if (LOG.isTraceEnabled()) {
-            LOG.trace(
-                    "{} from {}{}: {}",
-                    receiver.getFeedId(),
-                    nodeName,
-                    relayRegion == null ? "" : " through " + relayRegion,
-                    message);
+            LOG.trace("{} from {}: {}", receiver.getFeedId(), nodeName, message);
         }
         switch (message) {
             case FeedMessage.Data data -> {
@@ -240,9 +229,7 @@ final class Upstream implements SessionHandler {
 
     @Override
     public void onClose(Session closed) {
-        if (subscriptionTimer != null) {
-            subscriptionTimer.cancel();
-        }
+
         hasAnswered = false;
         stableFrontier = Timestamps.BEGINNING;
         liveFrontier = Timestamps.BEGINNING;

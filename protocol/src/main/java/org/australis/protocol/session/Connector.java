@@ -1,124 +1,131 @@
 package org.australis.protocol.session;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Transport;
-import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Races connection attempts to one node: direct ones and, if those get no answer, tunnels through relays. */
+/**
+ * Connects the paths of one dialer: it races direct attempts, searches for a relay if those get no answer, and keeps standby
+ * tunnels. Times are those of the {@link ObserverClock}.
+ */
 final class Connector {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connector.class);
+    private static final long NEVER = Long.MAX_VALUE;
 
-    /** TCP retransmits a lost SYN only after 1 s, so a fresh attempt finds a healed link sooner. */
-    private static final long ATTEMPT_INTERVAL_NANOS = 240 * Timestamps.MILLISECOND;
-
-    private static final long RARE_ATTEMPT_INTERVAL_NANOS = Timestamps.SECOND;
-
-    /** Ends an attempt before its SYN is retransmitted, so that few attempts complete at once after healing. */
-    private static final long ATTEMPT_TIMEOUT_NANOS = 900 * Timestamps.MILLISECOND;
     /** At healing all pending attempts connect at once, so none waits much longer than a TLS handshake takes. */
     private static final int ATTEMPT_ROUND_TRIP_COUNT = 3;
-    /** From then on, only LIVE and INGEST connections make frequent attempts. */
-    private static final long LONG_OUTAGE_NANOS = 5 * Timestamps.SECOND;
-    /** One attempt is kept this long, so that a very slow link still connects. */
-    private static final long OLDEST_ATTEMPT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
-
-    /**
-     * No attempt starts for this long after one has begun its TLS handshake. The path works, so more attempts would only add
-     * handshakes to a node that is already slow. See journal/security.md.
-     */
-    private static final long VERIFICATION_HOLD_NANOS = 3 * Timestamps.SECOND;
-
-    private static final long MIN_ATTEMPT_TIMEOUT_NANOS = 100 * Timestamps.MILLISECOND;
-    private static final long RELAY_DELAY_NANOS = Timestamps.SECOND;
-    private static final long TUNNEL_TIMEOUT_NANOS = 3 * Timestamps.SECOND;
-    /** A tunnel may connect because the split has just healed. It then loses to the next direct attempt. */
-    private static final long TUNNEL_HOLD_NANOS = 400 * Timestamps.MILLISECOND;
-
-    /** Takes over an established connection. */
-    interface Listener {
-        /** {@code followsOutage} says that an earlier attempt got no answer, so the path was down, not merely slow. */
-        Link createLink(Transport.Connection connection, boolean followsOutage);
-    }
 
     private final SessionMessenger messenger;
+    private final LinkTimeouts timeouts;
+    private final Dialer dialer;
     private final String nodeName;
     private final TrafficClass trafficClass;
-    /** If it is set, each "direct" attempt is a tunnel through this region, and no other relay is tried. */
-    private final @Nullable String relayRegion;
-
-    private final Listener listener;
-    private final Consumer<AustralisException> refusalListener;
     private final List<Attempt> directAttempts = new ArrayList<>();
-    private @Nullable Attempt tunnelAttempt;
+    private final Map<String, Attempt> standbyAttemptsByRegion = new LinkedHashMap<>();
+    private @Nullable List<String> standbyRegions;
+    private @Nullable Attempt searchAttempt;
     private @Nullable String lastRelayName;
-
     private long nextAttemptTime;
-    private long attemptTimeoutNanos = ATTEMPT_TIMEOUT_NANOS;
-    private long unansweredSinceTime = Long.MAX_VALUE;
+    private long roundTripNanos;
+    private long unansweredSinceTime = NEVER;
 
-    Connector(
-            SessionMessenger messenger,
-            String nodeName,
-            TrafficClass trafficClass,
-            @Nullable String relayRegion,
-            Listener listener,
-            Consumer<AustralisException> refusalListener) {
+    Connector(SessionMessenger messenger, Dialer dialer, String nodeName, TrafficClass trafficClass) {
         this.messenger = messenger;
+        this.dialer = dialer;
         this.nodeName = nodeName;
         this.trafficClass = trafficClass;
-        this.relayRegion = relayRegion;
-        this.listener = listener;
-        this.refusalListener = refusalListener;
+        timeouts = messenger.getTimeouts();
     }
 
-    /** Starts a direct attempt if one is due. {@code relayed} says that a tunnel is in use meanwhile. */
-    void connectDirectly(long now, boolean relayed) {
+    /**
+     * Starts a direct attempt if one is due. TCP retransmits a lost SYN only after 1 s, so a fresh attempt finds a healed link
+     * sooner. The oldest is kept, so that a very slow link still connects. One that has begun its TLS handshake shows that
+     * the path works, and more would only add handshakes to a node that is already slow (journal/security.md).
+     *
+     * @param isRelayed whether a tunnel is in use meanwhile
+     */
+    void connectDirectly(long now, boolean isRelayed) {
+        boolean isVerifying = false;
         for (int index = directAttempts.size() - 1; index >= 0; index--) {
-            long timeoutNanos = index == 0 || directAttempts.get(index).verificationStartTime != Long.MIN_VALUE
-                    ? OLDEST_ATTEMPT_TIMEOUT_NANOS
-                    : attemptTimeoutNanos;
-            if (now - directAttempts.get(index).startTime > timeoutNanos) {
+            Attempt attempt = directAttempts.get(index);
+            isVerifying |= attempt.verificationStartTime != NEVER
+                    && now - attempt.verificationStartTime < timeouts.base().sessionTimeoutNanos();
+            long timeoutNanos = index == 0 || attempt.verificationStartTime != NEVER
+                    ? timeouts.getConnectTimeoutNanos()
+                    : getAttemptTimeoutNanos();
+            if (now - attempt.startTime > timeoutNanos) {
                 directAttempts.remove(index).connection.close();
             }
         }
-        if (now >= nextAttemptTime
-                && directAttempts.stream()
-                        .noneMatch(attempt -> now < attempt.verificationStartTime + VERIFICATION_HOLD_NANOS)) {
-            boolean isRare =
-                    relayed || (!trafficClass.detectsStalls() && now - unansweredSinceTime > LONG_OUTAGE_NANOS);
-            nextAttemptTime = now + (isRare ? RARE_ATTEMPT_INTERVAL_NANOS : ATTEMPT_INTERVAL_NANOS);
+        if (now >= nextAttemptTime && !isVerifying) {
             unansweredSinceTime = Math.min(unansweredSinceTime, now);
-            directAttempts.add(new Attempt(now, null));
+            boolean isRare = isRelayed
+                    || (!trafficClass.detectsStalls() && now - unansweredSinceTime > timeouts.getIdleTimeoutNanos());
+            // The margin keeps a late tick from postponing the attempt to the next one.
+            nextAttemptTime = now + timeouts.getRetryIntervalNanos(isRare) - timeouts.getTickNanos() / 5;
+            directAttempts.add(new Attempt(now, null, Path.Kind.DIRECT));
         }
     }
 
-    /** Advances the search for a tunnel. A refused attempt means that the node is down, so it causes no search. */
-    void connectThroughRelay(long now) {
-        if (relayRegion != null) {
+    /**
+     * Advances the search for a tunnel. A paused node accepts a connection and a dead one refuses it, so neither causes a
+     * search. The relay that another link to the node uses is tried at once.
+     */
+    void searchRelay(long now) {
+        if (searchAttempt != null) {
+            if (now - searchAttempt.startTime > timeouts.base().sessionTimeoutNanos()) {
+                abandonSearch();
+            }
             return;
         }
-        Attempt attempt = tunnelAttempt;
-        if (attempt == null) {
-            if (now - unansweredSinceTime >= RELAY_DELAY_NANOS) {
-                startTunnelAttempt(now);
-            }
-        } else if (now - attempt.connectTime >= TUNNEL_HOLD_NANOS) {
-            LOGGER.info("Reaching {} through {}, because the direct link does not work", nodeName, attempt.relayName);
-            tunnelAttempt = null;
-            attempt.establish(true);
-        } else if (now - attempt.startTime > TUNNEL_TIMEOUT_NANOS && attempt.connectTime == Long.MAX_VALUE) {
-            abandonTunnelAttempt();
+        String relayName = messenger.findRelayInUse(nodeName);
+        if (relayName == null && isPathDown(now)) {
+            relayName = messenger.getRelaySelector().findWorkingRelay(nodeName);
+        }
+        if (relayName != null && !relayName.equals(lastRelayName)) {
+            lastRelayName = relayName;
+        } else {
+            relayName = isPathDown(now) ? messenger.getRelaySelector().pollRelay(nodeName, now) : null;
+        }
+        if (relayName != null) {
+            searchAttempt = new Attempt(now, relayName, Path.Kind.RELAYED);
         }
     }
 
-    boolean hasFixedRoute() {
-        return relayRegion != null;
+    /** Keeps one tunnel through each of a few third regions. {@code isLinkWorking} says that none is needed yet. */
+    void maintainStandbyRelays(long now, boolean isLinkWorking) {
+        RelayPool pool = messenger.getRelayPool();
+        if (standbyRegions == null) {
+            standbyRegions = pool.listRegions(nodeName);
+        }
+        boolean isUrgent = !isLinkWorking && isPathDown(now);
+        for (String region : standbyRegions) {
+            String relayName = pool.findRelay(region, now);
+            Attempt attempt = standbyAttemptsByRegion.get(region);
+            if (relayName != null
+                    && (attempt == null || attempt.needsReplacement(now, isUrgent))
+                    && (isUrgent || (isLinkWorking && pool.tryAcquirePermit()))) {
+                if (attempt != null) {
+                    attempt.connection.close();
+                }
+                standbyAttemptsByRegion.put(region, new Attempt(now, relayName, Path.Kind.STANDBY_RELAYED));
+            }
+        }
+    }
+
+    void abandonStandbyAttempts() {
+        for (Attempt attempt : standbyAttemptsByRegion.values()) {
+            if (attempt.path == null) {
+                attempt.connection.close();
+            }
+        }
+        standbyAttemptsByRegion.values().removeIf(attempt -> attempt.path == null);
     }
 
     boolean hasPendingAttempts() {
@@ -126,67 +133,76 @@ final class Connector {
     }
 
     void delayAttempts(long delayNanos) {
-        nextAttemptTime = messenger.getClock().monotonicNanos() + delayNanos;
+        nextAttemptTime = getTime() + delayNanos;
     }
 
+    /** Ends the direct attempts and the search. */
     void abandonAttempts() {
         directAttempts.forEach(attempt -> attempt.connection.close());
         directAttempts.clear();
-        abandonTunnelAttempt();
-        unansweredSinceTime = Long.MAX_VALUE;
+        abandonSearch();
+        unansweredSinceTime = NEVER;
         lastRelayName = null;
     }
 
-    private void startTunnelAttempt(long now) {
-        String relayName = messenger.getRelaySelector().findWorkingRelay(nodeName);
-        if (relayName == null || relayName.equals(lastRelayName)) {
-            relayName = messenger.getRelaySelector().pollRelay(nodeName, now);
-        } else {
-            lastRelayName = relayName;
-        }
-        if (relayName != null) {
-            tunnelAttempt = new Attempt(now, relayName);
+    void abandonSearch() {
+        if (searchAttempt != null) {
+            searchAttempt.connection.close();
+            searchAttempt = null;
         }
     }
 
-    private void abandonTunnelAttempt() {
-        if (tunnelAttempt != null) {
-            tunnelAttempt.connection.close();
-            tunnelAttempt = null;
-        }
+    /** Returns whether a direct attempt should have been answered by now. */
+    private boolean isPathDown(long now) {
+        long timeoutNanos = timeouts.base().heartbeatIntervalNanos()
+                + (roundTripNanos > 0 ? roundTripNanos : timeouts.getLongestRoundTripNanos());
+        return unansweredSinceTime != NEVER && now - unansweredSinceTime > timeoutNanos;
+    }
+
+    private long getAttemptTimeoutNanos() {
+        return roundTripNanos > 0
+                ? timeouts.base().heartbeatIntervalNanos() + ATTEMPT_ROUND_TRIP_COUNT * roundTripNanos
+                : timeouts.getRetryIntervalNanos(true) - timeouts.base().heartbeatIntervalNanos();
+    }
+
+    private long getTime() {
+        return messenger.getObserverClock().getNanos();
     }
 
     /** One connection, from the start of its attempt. */
     private final class Attempt implements Transport.Handler {
         private final long startTime;
         private final @Nullable String relayName;
+        private final Path.Kind kind;
         private final Transport.Connection connection;
-        private long verificationStartTime = Long.MIN_VALUE;
-        private long connectTime = Long.MAX_VALUE;
-        private @Nullable Link link;
+        private long verificationStartTime = NEVER;
+        private boolean hasFailed;
+        private @Nullable Path path;
 
-        Attempt(long startTime, @Nullable String relayName) {
+        Attempt(long startTime, @Nullable String relayName, Path.Kind kind) {
             this.startTime = startTime;
             this.relayName = relayName;
-            connection = openConnection();
+            this.kind = kind;
+            connection = relayName == null
+                    ? messenger.openConnection(nodeName, this)
+                    : new Tunnel(messenger, relayName, nodeName, trafficClass, this);
         }
 
-        private Transport.Connection openConnection() {
-
-            String firstHop = relayRegion == null
-                    ? relayName
-                    : messenger.getRelaySelector().selectRelay(relayRegion);
-            return firstHop == null
-                    ? messenger.openConnection(nodeName, this)
-                    : new Tunnel(messenger, firstHop, nodeName, trafficClass, this);
+        boolean needsReplacement(long now, boolean isUrgent) {
+            boolean isPending = path == null && !hasFailed;
+            return (path == null || path.isClosed)
+                    && now - startTime
+                            > (isPending && !isUrgent
+                                    ? timeouts.getConnectTimeoutNanos()
+                                    : timeouts.getRetryIntervalNanos(true));
         }
 
         @Override
         public void onVerificationStart() {
-            verificationStartTime = messenger.getClock().monotonicNanos();
-            unansweredSinceTime = Long.MAX_VALUE;
+            verificationStartTime = getTime();
+            unansweredSinceTime = NEVER;
             for (Attempt attempt : List.copyOf(directAttempts)) {
-                if (attempt.verificationStartTime == Long.MIN_VALUE) {
+                if (attempt.verificationStartTime == NEVER) {
                     directAttempts.remove(attempt);
                     attempt.connection.close();
                 }
@@ -195,54 +211,51 @@ final class Connector {
 
         @Override
         public void onConnect() {
-            connectTime = messenger.getClock().monotonicNanos();
+            boolean followsOutage = directAttempts.indexOf(this) > 0;
             if (relayName == null) {
-                boolean followsOutage = directAttempts.indexOf(this) > 0;
                 directAttempts.remove(this);
                 abandonAttempts();
-                establish(followsOutage);
+            } else if (kind == Path.Kind.RELAYED) {
+                searchAttempt = null;
             }
+            if (kind != Path.Kind.STANDBY_RELAYED) {
+                messenger.getRelaySelector().recordSuccess(nodeName, relayName);
+            }
+            path = dialer.addConnection(connection, kind, followsOutage);
         }
 
         @Override
         public void onFrame(byte[] frame) {
-            if (link != null) {
-                link.receiveFrame(frame);
-                if (relayName == null && link.getPeerClock().getRoundTripNanos() > 0) {
-                    attemptTimeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS
-                            + ATTEMPT_ROUND_TRIP_COUNT * link.getPeerClock().getRoundTripNanos();
+            if (path != null) {
+                path.link.receiveFrame(path, frame);
+                if (relayName == null) {
+                    roundTripNanos = path.link.getPeerClock().getRoundTripNanos();
                 }
             }
         }
 
         @Override
         public void onClose(String cause) {
-            if (link != null) {
-                link.close(cause);
+            if (path != null) {
+                path.link.closePath(path, cause);
                 return;
             }
             LOGGER.debug("Cannot connect to {}: {}", nodeName, cause);
+            hasFailed = true;
             if (relayName == null) {
                 directAttempts.remove(this);
-                unansweredSinceTime = Long.MAX_VALUE;
-            } else {
-                tunnelAttempt = null;
+                unansweredSinceTime = NEVER;
+            } else if (kind == Path.Kind.RELAYED) {
+                searchAttempt = null;
             }
         }
 
         @Override
         public void onVerificationFailure(String cause) {
             onClose(cause);
-            refusalListener.accept(new AustralisException(
+            dialer.onRefusal(new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
                     "cannot verify the identity of node " + nodeName + ": " + cause));
-        }
-
-        void establish(boolean followsOutage) {
-            if (relayRegion == null) {
-                messenger.getRelaySelector().recordSuccess(nodeName, relayName);
-            }
-            link = listener.createLink(connection, followsOutage);
         }
     }
 }

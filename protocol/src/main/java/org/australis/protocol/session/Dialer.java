@@ -1,5 +1,6 @@
 package org.australis.protocol.session;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -7,49 +8,39 @@ import java.util.Map;
 import java.util.Set;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Transport;
-import org.australis.core.time.Timestamps;
 import org.australis.protocol.security.Principal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a link to one node for one traffic class while sessions need it, and opens the sessions on it.
- *
- * <p>While the link is relayed or stalled, the dialer connects a standby link. It takes over only after the node has
- * answered on it, so a node that is merely slow or paused causes no reset. After an outage of the path, it takes over at once.
+ * Keeps a link to one node for one traffic class while sessions need it, and opens the sessions on it. While the link is
+ * relayed or stalled, the dialer connects further paths for it. Times are those of the {@link ObserverClock}.
  */
 final class Dialer {
     private static final Logger LOGGER = LoggerFactory.getLogger(Dialer.class);
 
-    private static final long REFUSAL_BACKOFF_NANOS = Timestamps.SECOND;
-
-    private static final long REOPEN_DELAY_NANOS = 100 * Timestamps.MILLISECOND;
-
-    /** After an outage TCP resumes each direction separately, so a link that seems to work again is still replaced. */
-    private static final long DISTRUST_NANOS = 600 * Timestamps.MILLISECOND;
-
-    private static final long UNUSED_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
-
     private final SessionMessenger messenger;
+    private final LinkTimeouts timeouts;
     private final String nodeName;
     private final TrafficClass trafficClass;
     private final Connector connector;
     private final Set<MultiplexedSession> sessions = new LinkedHashSet<>();
+    private final Set<MultiplexedSession> standbyRelayUsers = new HashSet<>();
+
     /** The sessions that are not open, with the earliest time at which each may open on the current link. */
     private final Map<MultiplexedSession, Long> pendingSessions = new LinkedHashMap<>();
 
     private @Nullable Link link;
-    private @Nullable Link standbyLink;
-    private boolean standbyAnswered;
     private long lastUseTime;
-    private long distrustEndTime = Long.MIN_VALUE;
+    private long lastStallTime;
 
-    Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass, @Nullable String relayRegion) {
+    Dialer(SessionMessenger messenger, String nodeName, TrafficClass trafficClass) {
         this.messenger = messenger;
         this.nodeName = nodeName;
         this.trafficClass = trafficClass;
-        connector = new Connector(messenger, nodeName, trafficClass, relayRegion, this::createLink, this::onRefusal);
+        timeouts = messenger.getTimeouts();
+        connector = new Connector(messenger, this, nodeName, trafficClass);
     }
 
     Session addSession(Service service, SessionHandler handler) {
@@ -60,23 +51,27 @@ final class Dialer {
         messenger.getScheduler().execute(() -> {
             if (link != null) {
                 openSession(session);
-            } else if (!sessions.isEmpty() && !isNodeRemoved()) {
-                connector.connectDirectly(messenger.getClock().monotonicNanos(), false);
             }
+            connectIfUnlinked();
         });
         return session;
+    }
+
+    void keepStandbyRelays(MultiplexedSession session) {
+        standbyRelayUsers.add(session);
     }
 
     void removeSession(MultiplexedSession session) {
         if (sessions.remove(session)) {
             pendingSessions.remove(session);
-            lastUseTime = messenger.getClock().monotonicNanos();
+            standbyRelayUsers.remove(session);
+            lastUseTime = getTime();
         }
     }
 
     void scheduleReopen(MultiplexedSession session) {
         messenger.scheduleTick();
-        pendingSessions.put(session, messenger.getClock().monotonicNanos() + REOPEN_DELAY_NANOS);
+        pendingSessions.put(session, getTime() + timeouts.base().heartbeatIntervalNanos());
     }
 
     /** Returns whether every session is open on a direct link. */
@@ -84,102 +79,97 @@ final class Dialer {
         return link != null && !link.isRelayed() && pendingSessions.isEmpty();
     }
 
-    void onLinkClose(Link closedLink) {
-        if (closedLink.equals(link)) {
-            link = standbyLink;
-            if (closedLink.isRelayed()) {
-                connector.delayAttempts(0);
-            }
+    void onLinkClose(boolean wasRelayed) {
+        link = null;
+        if (wasRelayed) {
+            reconnectAtOnce();
         }
-        standbyLink = null;
-        standbyAnswered = false;
+    }
+
+    void reconnectAtOnce() {
+        connector.delayAttempts(0);
+        messenger.getScheduler().execute(this::connectIfUnlinked);
     }
 
     void onRefusal(AustralisException cause) {
         LOGGER.warn("{}", cause.getMessage());
-        connector.delayAttempts(REFUSAL_BACKOFF_NANOS);
+        connector.delayAttempts(timeouts.getRetryIntervalNanos(true));
         List.copyOf(sessions).forEach(session -> session.notifyRefusal(cause));
     }
 
     /** Runs the timeouts, and returns false if the dialer is unused and has released its connections. */
     boolean tick(long now) {
-        if (sessions.isEmpty()) {
+        if (sessions.isEmpty() || isNodeRemoved()) {
             connector.abandonAttempts();
-            if (link != null && now - lastUseTime > UNUSED_TIMEOUT_NANOS) {
-                link.close("no session uses it");
+            connector.abandonStandbyAttempts();
+            if (link != null && (isNodeRemoved() || now - lastUseTime > timeouts.getIdleTimeoutNanos())) {
+                link.close("no session uses it, or the node has been removed");
             }
-            return link != null;
+            return link != null || !sessions.isEmpty();
         }
-        if (isNodeRemoved()) {
-            connector.abandonAttempts();
-            if (link != null) {
-                link.close("the node has been removed");
+        PathSelector.State state = link == null ? PathSelector.State.STALLED : link.maintainPaths();
+        boolean isStalled = state == PathSelector.State.STALLED;
+        lastStallTime = isStalled ? now : lastStallTime;
+        // After an outage TCP resumes each direction separately, so a path that seems to work again is still replaced.
+        boolean isDistrusted = connector.hasPendingAttempts()
+                && now - lastStallTime < 2 * timeouts.base().failureTimeoutNanos();
+        if (link == null || ((isStalled || link.isRelayed() || isDistrusted) && !link.hasDirectStandby())) {
+            connector.connectDirectly(now, !isStalled && link != null && link.isRelayed());
+            if (isStalled && sessions.stream().anyMatch(Dialer::canUseRelay)) {
+                connector.searchRelay(now);
+            } else {
+                connector.abandonSearch();
             }
-            return true;
-        }
-        boolean isBroken = isBroken();
-        if (isBroken && link != null) {
-            distrustEndTime = now + DISTRUST_NANOS;
-        }
-        if (link != null && standbyLink != null) {
-            checkStandby(link, standbyLink, isBroken);
-        } else if (isBroken || (link != null && link.isRelayed() && !connector.hasFixedRoute())) {
-            connector.connectDirectly(now, !isBroken);
-            if (isBroken && sessions.stream().anyMatch(Dialer::canUseRelay)) {
-                connector.connectThroughRelay(now);
-            }
-        } else if (now < distrustEndTime && connector.hasPendingAttempts()) {
-            connector.connectDirectly(now, false);
         } else {
             connector.abandonAttempts();
+        }
+        if (!standbyRelayUsers.isEmpty()) {
+            connector.maintainStandbyRelays(now, !isStalled && link != null && link.hasReceivedFrame());
         }
         openPendingSessions(now);
         return true;
     }
 
-    private boolean isNodeRemoved() {
-        return messenger.getAuthenticator().isRemovedNode(nodeName);
-    }
-
-    private boolean isBroken() {
-        return link == null || (trafficClass.detectsStalls() && link.isStalled());
-    }
-
-    /** After the answer, the current link gets one more tick, in case the node has just resumed from a pause. */
-    private void checkStandby(Link current, Link standby, boolean isCurrentStalled) {
-        if (!isCurrentStalled && (!current.isRelayed() || standby.isRelayed())) {
-            standby.close("the previous connection works again");
-        } else if (standbyAnswered) {
-            LOGGER.info("Replacing the {} connection to {}", isCurrentStalled ? "stalled" : "relayed", nodeName);
-            current.close("another connection replaces it");
-            openPendingSessions(Long.MAX_VALUE);
-        } else {
-            standbyAnswered = standby.hasReceivedFrame();
+    /**
+     * Makes an established connection a path of the link, or the first path of a new one.
+     *
+     * @param followsOutage whether an earlier direct attempt got no answer, so that the path was down, not merely slow
+     */
+    Path addConnection(Transport.Connection connection, Path.Kind kind, boolean followsOutage) {
+        Link current = link;
+        long linkId = current == null ? messenger.getRandom().nextLong() : current.getId();
+        Handshake handshake = messenger.createHandshake(trafficClass, linkId, current != null);
+        connection.send(handshake.encode());
+        if (current != null) {
+            Path path = current.addPath(connection, kind);
+            if (followsOutage) {
+                current.activatePath(path);
+            } else {
+                current.maintainPaths();
+            }
+            return path;
         }
-    }
-
-    private Link createLink(Transport.Connection connection, boolean followsOutage) {
-        connection.send(messenger.createHandshake(trafficClass).encode());
-        Link newLink = new Link(messenger, connection, nodeName, Principal.ofNode(nodeName), trafficClass, this);
+        Link newLink = new Link(messenger, connection, kind, nodeName, Principal.ofNode(nodeName), handshake, this);
+        link = newLink;
         messenger.addLink(newLink);
         newLink.requestFlush();
-        if (link == null) {
-            link = newLink;
-            openPendingSessions(Long.MAX_VALUE);
-        } else if (standbyLink == null) {
-            standbyLink = newLink;
-        } else {
-            standbyLink.close("a newer connection replaces it");
-            standbyLink = newLink;
+        openPendingSessions(Long.MAX_VALUE);
+        return newLink.getActivePath();
+    }
+
+    /** Tunnels do not nest, so a path has one relay at most and cannot loop. */
+    static boolean canUseRelay(MultiplexedSession session) {
+        return session.getService() != Service.RELAY;
+    }
+
+    private void connectIfUnlinked() {
+        if (link == null && !sessions.isEmpty() && !isNodeRemoved()) {
+            connector.connectDirectly(getTime(), false);
         }
-        if (followsOutage
-                && standbyLink != null
-                && link != null
-                && messenger.getClock().monotonicNanos() < distrustEndTime) {
-            link.close("its path was down");
-            openPendingSessions(Long.MAX_VALUE);
-        }
-        return newLink;
+    }
+
+    private boolean isNodeRemoved() {
+        return messenger.getAuthenticator().isRemovedNode(nodeName);
     }
 
     private void openPendingSessions(long dueTime) {
@@ -198,8 +188,7 @@ final class Dialer {
         }
     }
 
-    /** Tunnels do not nest, so a path has one relay at most and cannot loop. */
-    private static boolean canUseRelay(MultiplexedSession session) {
-        return session.getService() != Service.RELAY;
+    private long getTime() {
+        return messenger.getObserverClock().getNanos();
     }
 }

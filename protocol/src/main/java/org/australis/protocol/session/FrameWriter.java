@@ -2,47 +2,47 @@ package org.australis.protocol.session;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.australis.core.AustralisException;
-import org.australis.core.io.Clock;
-import org.australis.core.io.Transport;
 import org.australis.core.wire.WireWriter;
 
-/** Packs the outgoing records of one connection into frames, and accounts for credit in both directions. */
+/**
+ * Packs the outgoing records of one link into numbered frames, keeps each until it is acknowledged, and accounts for credit
+ * in both directions. Every path gets the unacknowledged frames in order and without a gap, so the peer needs only to
+ * discard duplicates.
+ */
 final class FrameWriter {
-    static final int DATA_FRAME = 0;
-    static final int REFUSAL_FRAME = 1;
+    /** The type, the send time, the echo, whether the sender is behind in reading, the acknowledgement and the sequence number. */
+    static final int HEADER_BYTES = 2 + 2 * Long.BYTES + 2 * Integer.BYTES;
 
-    private static final int HEADER_BYTES = 1 + 2 * Long.BYTES + Integer.BYTES;
     private static final int ACKNOWLEDGEMENTS_PER_CREDIT = 16;
     private static final int MAX_RETAINED_BYTES = 64 << 10;
 
-    private final Transport.Connection connection;
-    private final Clock clock;
+    private final SessionMessenger messenger;
     private final PeerClock peerClock;
-    private final int creditBytes;
     private final int maxBodyBytes;
+    private final Supplier<Path> activePath;
+    private final ArrayDeque<byte[]> unacknowledgedFrames = new ArrayDeque<>();
     private WireWriter body = new WireWriter();
+    private long acknowledgedCount;
+    private long receivedCount;
     private long bytesInFlight;
     private int bytesToAcknowledge;
     private long lastSendTime;
+    private long lastHeaderTime = Long.MIN_VALUE;
 
-    FrameWriter(
-            Transport.Connection connection,
-            Clock clock,
-            PeerClock peerClock,
-            int creditBytes,
-            TrafficClass trafficClass) {
-        this.connection = connection;
-        this.clock = clock;
+    FrameWriter(SessionMessenger messenger, PeerClock peerClock, TrafficClass trafficClass, Supplier<Path> activePath) {
+        this.messenger = messenger;
         this.peerClock = peerClock;
-        this.creditBytes = creditBytes;
+        this.activePath = activePath;
         maxBodyBytes = trafficClass.getMaxBodyBytes();
     }
 
     /** {@code isDialerRemoved} tells a node that it has been removed, which it can no longer learn from the catalog. */
     static byte[] encodeRefusal(AustralisException cause, boolean isDialerRemoved) {
         WireWriter refusal = new WireWriter();
-        refusal.writeByte(REFUSAL_FRAME);
+        refusal.writeEnum(FrameType.REFUSAL);
         refusal.writeEnum(cause.code());
         refusal.writeString(String.valueOf(cause.getMessage()));
         refusal.writeBoolean(isDialerRemoved);
@@ -69,42 +69,105 @@ final class FrameWriter {
         } while (offset < length);
     }
 
-    /** Sends the queued records. With none, the frame is a heartbeat. */
+    /** Sends the queued records on the active path. With none, the frame is a heartbeat. */
     void sendFrame() {
-        lastSendTime = clock.monotonicNanos();
-        ByteBuffer frame = ByteBuffer.allocate(HEADER_BYTES + body.size()).order(ByteOrder.LITTLE_ENDIAN);
-        frame.put((byte) DATA_FRAME).putLong(lastSendTime).putLong(peerClock.createEcho(lastSendTime));
-        frame.putInt(bytesToAcknowledge).put(body.array(), 0, body.size());
-        bytesToAcknowledge = 0;
+        Path path = activePath.get();
+        resendFrames(path);
+        byte[] frame = new byte[HEADER_BYTES + body.size()];
+        System.arraycopy(body.array(), 0, frame, HEADER_BYTES, body.size());
+        unacknowledgedFrames.add(frame);
         bytesInFlight += body.size();
+        bytesToAcknowledge = 0;
         if (body.array().length > MAX_RETAINED_BYTES) {
             body = new WireWriter();
         }
         body.clear();
-        connection.send(frame.array());
+        transmitFrame(path, FrameType.DATA, path.nextSequence++, frame);
+        lastSendTime = lastHeaderTime;
+    }
+
+    /** Sends the unacknowledged frames that {@code path} has not carried. */
+    void resendFrames(Path path) {
+        if (path.nextSequence == acknowledgedCount + unacknowledgedFrames.size()) {
+            return;
+        }
+        long sequence = acknowledgedCount;
+        for (byte[] frame : unacknowledgedFrames) {
+            if (sequence >= path.nextSequence) {
+                // Another connection may still hold the array.
+                transmitFrame(path, FrameType.DATA, sequence, frame.clone());
+            }
+            sequence++;
+        }
+        path.nextSequence = sequence;
+    }
+
+    /** Sends a probe or its answer, which is only a header. */
+    void sendHeader(Path path, FrameType type) {
+        transmitFrame(path, type, 0, new byte[HEADER_BYTES]);
     }
 
     long getLastSendTime() {
         return lastSendTime;
     }
 
-    boolean hasBytesInFlight() {
-        return bytesInFlight > 0;
+    long getBytesInFlight() {
+        return bytesInFlight;
+    }
+
+    boolean hasFramesInFlight() {
+        return !unacknowledgedFrames.isEmpty();
     }
 
     boolean hasCredit() {
-        return bytesInFlight + body.size() < creditBytes;
+        return bytesInFlight + body.size() < messenger.getCreditBytes();
     }
 
-    /** Accounts for a received frame, and returns whether the peer needs an acknowledgement now. */
-    boolean recordReceipt(int acknowledgedBytes, int bodyBytes) {
-        if (acknowledgedBytes < 0 || acknowledgedBytes > bytesInFlight) {
-            throw AustralisException.corrupt(
-                    "the peer acknowledged " + acknowledgedBytes + " bytes, but " + bytesInFlight + " are in flight");
+    /** Releases the frames before the one whose number has the low bits {@code sequence}. Returns whether there was any. */
+    boolean recordAcknowledgement(int sequence) {
+        int frameCount = sequence - (int) acknowledgedCount;
+        if (frameCount > unacknowledgedFrames.size()) {
+            throw AustralisException.corrupt("the peer acknowledged " + frameCount + " frames, but "
+                    + unacknowledgedFrames.size() + " are in flight");
         }
-        bytesInFlight -= acknowledgedBytes;
-        bytesToAcknowledge += bodyBytes;
-        return bytesToAcknowledge >= creditBytes / ACKNOWLEDGEMENTS_PER_CREDIT;
+        for (int index = 0; index < frameCount; index++) {
+            bytesInFlight -= unacknowledgedFrames.remove().length - HEADER_BYTES;
+            acknowledgedCount++;
+        }
+        return frameCount > 0;
+    }
+
+    /** Accounts for a received data frame, and returns false if it is a duplicate. */
+    boolean recordReceipt(int sequence, int bodyBytes) {
+        int skippedCount = sequence - (int) receivedCount;
+        if (skippedCount > 0) {
+            throw AustralisException.corrupt("the peer skipped " + skippedCount + " frames");
+        }
+        if (skippedCount == 0) {
+            receivedCount++;
+            bytesToAcknowledge += bodyBytes;
+        }
+        return skippedCount == 0;
+    }
+
+    boolean isAcknowledgementDue() {
+        return bytesToAcknowledge >= messenger.getCreditBytes() / ACKNOWLEDGEMENTS_PER_CREDIT;
+    }
+
+    private void transmitFrame(Path path, FrameType type, long sequence, byte[] frame) {
+        // Send times are unique, since they order the frames of different paths.
+        lastHeaderTime = Math.max(lastHeaderTime + 1, messenger.getClock().monotonicNanos());
+        ByteBuffer.wrap(frame)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put((byte) type.ordinal())
+                .putLong(lastHeaderTime)
+                .putLong(peerClock.createEcho(lastHeaderTime))
+                .put((byte) (messenger.getReadDelayNanos() > 0 ? 1 : 0))
+                .putInt((int) receivedCount)
+                .putInt((int) sequence);
+        if (!path.isClosed) {
+            path.connection.send(frame);
+        }
     }
 
     private void beginRecord(RecordType type, long sessionId, int payloadBytes) {

@@ -8,8 +8,14 @@ import org.australis.protocol.security.Authenticator;
 import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
 
-/** The first frame of a connection, which the connecting side sends. */
-record Handshake(String name, String token, TrafficClass trafficClass, PeerKind peerKind) {
+/**
+ * The first frame of a connection, which the connecting side sends.
+ *
+ * @param linkId a random number, which names the link together with the dialer's name and principal
+ * @param isResumption whether the connection is a further path of an existing link
+ */
+record Handshake(
+        String name, String token, TrafficClass trafficClass, PeerKind peerKind, long linkId, boolean isResumption) {
     static final int PROTOCOL_VERSION = 3;
     static final int MAX_BYTES = 1024;
 
@@ -29,6 +35,11 @@ record Handshake(String name, String token, TrafficClass trafficClass, PeerKind 
         this(name, token, trafficClass, PeerKind.CLIENT);
     }
 
+    /** Creates the handshake of a link that is never resumed. */
+    Handshake(String name, String token, TrafficClass trafficClass, PeerKind peerKind) {
+        this(name, token, trafficClass, peerKind, 0, false);
+    }
+
     byte[] encode() {
         WireWriter writer = new WireWriter();
         writer.writeInt(MAGIC);
@@ -37,6 +48,8 @@ record Handshake(String name, String token, TrafficClass trafficClass, PeerKind 
         writer.writeString(token);
         writer.writeEnum(trafficClass);
         writer.writeEnum(peerKind);
+        writer.writeLong(linkId);
+        writer.writeBoolean(isResumption);
         return writer.toByteArray();
     }
 
@@ -60,7 +73,12 @@ record Handshake(String name, String token, TrafficClass trafficClass, PeerKind 
             throw AustralisException.invalid("the name in the handshake has a control character");
         }
         return new Handshake(
-                name, reader.readString(), reader.readEnum(TrafficClass.values()), reader.readEnum(PeerKind.values()));
+                name,
+                reader.readString(),
+                reader.readEnum(TrafficClass.values()),
+                reader.readEnum(PeerKind.values()),
+                reader.readLong(),
+                reader.readBoolean());
     }
 
     /** Checks the claim against the token or against {@code certifiedName}, the name in the connection's certificate. */
@@ -93,7 +111,8 @@ record Handshake(String name, String token, TrafficClass trafficClass, PeerKind 
     /** Returns the handshake that a relay forwards for a peer that it knows as {@code peerName} and {@code principal}. */
     Handshake createRelayed(String peerName, Principal principal) {
         boolean isNode = principal.role() == Role.NODE;
-        return new Handshake(peerName, token, trafficClass, isNode ? PeerKind.RELAYED_NODE : PeerKind.CLIENT);
+        return new Handshake(
+                peerName, token, trafficClass, isNode ? PeerKind.RELAYED_NODE : PeerKind.CLIENT, linkId, isResumption);
     }
 
     @Override

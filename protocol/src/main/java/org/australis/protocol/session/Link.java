@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An established connection and the sessions that are multiplexed over it. */
+/**
+ * An ordered stream of frames in each direction between a dialer and a node, and the sessions that are multiplexed over it.
+ * It outlives the connections that carry it: see {@link PathSelector}.
+ */
 final class Link {
     private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
     private static final Service[] SERVICES = Service.values();
@@ -27,7 +31,7 @@ final class Link {
     static final int MAX_CLIENT_SESSION_COUNT = 4096;
 
     private final SessionMessenger messenger;
-    private final Transport.Connection connection;
+    private final long id;
     private final String peerName;
     private final Principal principal;
     private final @Nullable Dialer dialer;
@@ -37,49 +41,53 @@ final class Link {
     private final Peer peer;
     private final PeerClock peerClock = new PeerClock();
     private final FrameWriter writer;
+    private final PathSelector paths;
     private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
     private final Set<MultiplexedSession> blockedSessions = new LinkedHashSet<>();
     private final MemoryBudget.Reservation partialMessageBytes;
     private @Nullable WireWriter partialMessage;
     private long nextSessionId;
     private long lastReceiveNanos;
-    private long lastAcknowledgementNanos;
+    private long newestSendTime = Long.MIN_VALUE;
     private long transitNanos;
     private boolean hasReceivedFrame;
     private boolean flushRequested;
     private boolean closed;
-    private boolean isAcceptedThroughRelay;
 
-    /** Creates a link. {@code dialer} is null on the accepting side. */
+    /** Creates a link with its first path. {@code dialer} is null on the accepting side. */
     Link(
             SessionMessenger messenger,
             Transport.Connection connection,
+            Path.Kind kind,
             String peerName,
             Principal principal,
-            TrafficClass trafficClass,
+            Handshake handshake,
             @Nullable Dialer dialer) {
         this.messenger = messenger;
-        this.connection = connection;
         this.peerName = peerName;
         this.principal = principal;
         this.dialer = dialer;
+        id = handshake.linkId();
+        trafficClass = handshake.trafficClass();
         partialMessageBytes = messenger.getClientMessageBudget().reserveBytes(0);
-        this.trafficClass = trafficClass;
         timeouts = messenger.getTimeouts();
         observerClock = messenger.getObserverClock();
         peer = messenger.getOrCreatePeer(peerName);
-        writer = new FrameWriter(connection, messenger.getClock(), peerClock, messenger.getCreditBytes(), trafficClass);
-        if (trafficClass == TrafficClass.BULK) {
-            connection.deliverInBackground();
-        } else if (trafficClass == TrafficClass.INGEST && principal.role() == Role.NODE) {
-            connection.raiseReadLimit(messenger.getCreditBytes());
-        }
+        writer = new FrameWriter(messenger, peerClock, trafficClass, this::getActivePath);
+        paths = new PathSelector(messenger, peerClock, writer, createPath(connection, kind));
         lastReceiveNanos = observerClock.getEventNanos();
-        lastAcknowledgementNanos = lastReceiveNanos;
     }
 
-    void markAcceptedThroughRelay() {
-        isAcceptedThroughRelay = true;
+    long getId() {
+        return id;
+    }
+
+    /** Returns whether {@code handshake}, from a dialer that has authenticated as {@code dialerPrincipal}, names this link. */
+    boolean isResumedBy(Handshake handshake, Principal dialerPrincipal) {
+        return dialer == null
+                && id == handshake.linkId()
+                && trafficClass == handshake.trafficClass()
+                && principal.equals(dialerPrincipal);
     }
 
     Peer getPeer() {
@@ -99,7 +107,15 @@ final class Link {
     }
 
     boolean isRelayed() {
-        return connection instanceof Tunnel;
+        return getActivePath().isRelayed();
+    }
+
+    Path getActivePath() {
+        return paths.getActivePath();
+    }
+
+    boolean hasDirectStandby() {
+        return paths.hasDirectStandby();
     }
 
     boolean hasReceivedFrame() {
@@ -110,6 +126,14 @@ final class Link {
         return Math.max(0, observerClock.getNanos() - lastReceiveNanos);
     }
 
+    TrafficClass getTrafficClass() {
+        return trafficClass;
+    }
+
+    long getBytesInFlight() {
+        return writer.getBytesInFlight();
+    }
+
     long getTransitNanos() {
         return transitNanos;
     }
@@ -118,14 +142,39 @@ final class Link {
         return timeouts.getFailureTimeoutNanos(dialer != null && trafficClass.detectsStalls());
     }
 
-    /** On the connecting side of a LIVE link, returns whether heartbeats or acknowledgements are overdue. */
-    boolean isStalled() {
-        long stallNanos = getFailureTimeoutNanos() + timeouts.getTickNanos();
-        if (!hasReceivedFrame) {
-            return getSilenceNanos() > 2 * getFailureTimeoutNanos();
+    Path addPath(Transport.Connection connection, Path.Kind kind) {
+        Path path = createPath(connection, kind);
+        paths.addPath(path);
+        return path;
+    }
+
+    /** On the dialer, probes and closes the standby paths as needed, and returns the state of the active one. */
+    PathSelector.State maintainPaths() {
+        PathSelector.State state = getState();
+        paths.maintainStandbyPaths(state);
+        return state;
+    }
+
+    /** On the dialer, switches to {@code path}. The tunnels that the link carries close if it is relayed itself. */
+    void activatePath(Path path) {
+        if (path.isRelayed() != isRelayed()) {
+            LOGGER.debug("The {} link to {} is now {}", trafficClass, peerName, path.kind);
         }
-        return getSilenceNanos() > stallNanos
-                || observerClock.getNanos() - lastAcknowledgementNanos > stallNanos + peerClock.getRoundTripNanos();
+        paths.activatePath(path);
+        maintainPaths();
+        for (Map.Entry<Long, MultiplexedSession> entry : new LinkedHashMap<>(sessions).entrySet()) {
+            if (path.isRelayed() && !Dialer.canUseRelay(entry.getValue()) && sessions.containsKey(entry.getKey())) {
+                closeSession(entry.getKey());
+                entry.getValue().notifyClose();
+            }
+        }
+    }
+
+    /** The link closes with its last path. A node closes a direct active path only with the link, or when its process ends. */
+    void closePath(Path path, String cause) {
+        if (!paths.closePath(path) || (dialer != null && path.equals(getActivePath()) && !path.isRelayed())) {
+            close(cause);
+        }
     }
 
     void openSession(MultiplexedSession session) {
@@ -181,10 +230,11 @@ final class Link {
     }
 
     void tick(long now) {
-        if (!writer.hasBytesInFlight()) {
-            lastAcknowledgementNanos = observerClock.getEventNanos();
+        if (!writer.hasFramesInFlight()) {
+            paths.recordAcknowledgement();
         }
-        if (getSilenceNanos() >= timeouts.base().sessionTimeoutNanos() && !connection.hasUndeliveredFrames()) {
+        if (getSilenceNanos() >= timeouts.base().sessionTimeoutNanos()
+                && !getActivePath().connection.hasUndeliveredFrames()) {
             close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
         } else if (now - writer.getLastSendTime()
                 >= timeouts.getHeartbeatIdleNanos(dialer == null && trafficClass.detectsStalls())) {
@@ -192,26 +242,35 @@ final class Link {
         }
     }
 
-    void receiveFrame(byte[] frame) {
+    void receiveFrame(Path path, byte[] frame) {
         try {
             WireReader reader = new WireReader(frame);
-            int frameType = reader.readByte();
-            if (frameType == FrameWriter.REFUSAL_FRAME && dialer != null) {
-                AustralisException.Code code = reader.readEnum(AustralisException.Code.values());
-                String message = "node " + peerName + " refused the connection: " + reader.readString();
-                dialer.onRefusal(new AustralisException(code, message));
-                close(message);
-                if (reader.remaining() > 0 && reader.readBoolean()) {
-                    messenger.getAuthenticator().recordOwnRemoval();
+            FrameType type = reader.readEnum(FrameType.VALUES);
+            if (type != FrameType.DATA && (type == FrameType.PROBE) != (dialer == null)) {
+                throw reader.createError("unexpected frame type " + type);
+            }
+            switch (type) {
+                case DATA -> readData(path, reader);
+                case REFUSAL -> readRefusal(path, reader, Objects.requireNonNull(dialer));
+                case PROBE -> {
+                    readHeader(path, reader);
+                    paths.answerProbe(path);
                 }
-                return;
-            }
-            if (frameType != FrameWriter.DATA_FRAME) {
-                throw reader.createError("unknown frame type " + frameType);
-            }
-            readHeader(reader);
-            while (reader.remaining() > 0 && !closed) {
-                readRecord(reader);
+                case PROBE_ANSWER -> {
+                    readHeader(path, reader);
+                    if (paths.recordAnswer(path, getState())) {
+                        activatePath(path);
+                    }
+                }
+                case UNKNOWN_LINK -> {
+                    // While the link works, the handshake has only overtaken the first one.
+                    if (path.equals(getActivePath()) || getState() != PathSelector.State.HEALTHY) {
+                        Objects.requireNonNull(dialer).reconnectAtOnce();
+                        close("the node has closed the link");
+                    } else {
+                        closePath(path, "the node does not know the link yet");
+                    }
+                }
             }
         } catch (AustralisException exception) {
             LOGGER.warn(
@@ -226,7 +285,7 @@ final class Link {
         if (!closed) {
             LOGGER.warn("Closing the connection with {}, which is {}: {}", peerName, principal, cause.getMessage());
             writer.sendFrame();
-            connection.send(FrameWriter.encodeRefusal(cause, false));
+            getActivePath().connection.send(FrameWriter.encodeRefusal(cause, false));
             close("the peer was refused");
         }
     }
@@ -237,38 +296,90 @@ final class Link {
         }
         closed = true;
         LOGGER.debug("The connection with {} closed: {}", peerName, cause);
-        connection.close();
+        paths.closeAllPaths();
         partialMessage = null;
         partialMessageBytes.close();
         messenger.removeLink(this);
         if (dialer != null) {
-            dialer.onLinkClose(this);
+            dialer.onLinkClose(isRelayed());
         }
         blockedSessions.clear();
         List.copyOf(sessions.values()).forEach(MultiplexedSession::notifyClose);
         sessions.clear();
     }
 
-    private void readHeader(WireReader reader) {
-        long now = messenger.getClock().monotonicNanos();
-        long sendTime = reader.readLong();
-        peerClock.recordFrame(now, sendTime, reader.readLong());
-        long ageNanos = Math.max(0, now - peerClock.toLocalNanos(sendTime));
-        transitNanos = Math.max(0, ageNanos - messenger.getReadDelayNanos());
-        lastReceiveNanos = observerClock.getEventNanos();
-        // A relayed link may be one of several routes to the node, so its frames say nothing of the others.
-        if (!isRelayed() && !isAcceptedThroughRelay) {
-            peer.recordFrame(trafficClass == TrafficClass.BULK ? ageNanos : 0);
+    private Path createPath(Transport.Connection connection, Path.Kind kind) {
+        if (trafficClass == TrafficClass.BULK) {
+            connection.deliverInBackground();
+        } else if (trafficClass == TrafficClass.INGEST && principal.role() == Role.NODE) {
+            connection.raiseReadLimit(messenger.getCreditBytes());
         }
-        int acknowledgedBytes = reader.readInt();
-        if (acknowledgedBytes > 0) {
-            lastAcknowledgementNanos = lastReceiveNanos;
+        return new Path(this, connection, kind);
+    }
+
+    /** Rare heartbeats detect nothing in time, so such a link follows the one that has found the direct path to be down. */
+    private PathSelector.State getState() {
+        if (trafficClass.detectsStalls()) {
+            return paths.getState();
         }
+        boolean isDown = !isRelayed()
+                && paths.getSilenceNanos() > timeouts.base().failureTimeoutNanos()
+                && peer.findRelayInUse() != null;
+        return isDown || getActivePath().isClosed ? PathSelector.State.STALLED : PathSelector.State.HEALTHY;
+    }
+
+    private void readRefusal(Path path, WireReader reader, Dialer refusedDialer) {
+        AustralisException.Code code = reader.readEnum(AustralisException.Code.values());
+        String message = "node " + peerName + " refused the connection: " + reader.readString();
+        if (path.isRelayed() && !path.equals(getActivePath())) {
+            // The refusal may concern the relay.
+            closePath(path, message);
+            return;
+        }
+        refusedDialer.onRefusal(new AustralisException(code, message));
+        close(message);
+        if (reader.remaining() > 0 && reader.readBoolean()) {
+            messenger.getAuthenticator().recordOwnRemoval();
+        }
+    }
+
+    private void readData(Path path, WireReader reader) {
         // The first frame is answered at once, so that both sides learn the round trip.
-        if (writer.recordReceipt(acknowledgedBytes, reader.remaining()) || !hasReceivedFrame) {
+        boolean isFirst = !hasReceivedFrame;
+        long sendTime = readHeader(path, reader);
+        boolean isNew = writer.recordReceipt(reader.readInt(), reader.remaining());
+        if (dialer == null) {
+            paths.followDataFrame(path, sendTime);
+        } else {
+            paths.recordDataFrame(path);
+        }
+        if (isFirst || writer.isAcknowledgementDue()) {
             requestFlush();
         }
+        while (isNew && reader.remaining() > 0 && !closed) {
+            readRecord(reader);
+        }
+    }
+
+    /** Reads up to the sequence number, and returns the frame's send time. */
+    private long readHeader(Path path, WireReader reader) {
+        long sendTime = reader.readLong();
+        long echo = reader.readLong();
+        if (sendTime > newestSendTime) {
+            newestSendTime = sendTime;
+            long now = messenger.getClock().monotonicNanos();
+            peerClock.recordFrame(now, sendTime, echo);
+            long ageNanos = Math.max(0, now - peerClock.toLocalNanos(sendTime));
+            transitNanos = Math.max(0, ageNanos - messenger.getReadDelayNanos());
+            lastReceiveNanos = observerClock.getEventNanos();
+            peer.recordFrame(trafficClass == TrafficClass.BULK ? ageNanos : 0);
+        }
+        boolean isPeerBehind = reader.readBoolean();
+        if ((writer.recordAcknowledgement(reader.readInt()) || isPeerBehind) && path.equals(getActivePath())) {
+            paths.recordAcknowledgement();
+        }
         hasReceivedFrame = true;
+        return sendTime;
     }
 
     private void readRecord(WireReader reader) {

@@ -21,6 +21,30 @@ record LinkTimeouts(Timeouts base) {
         return getHeartbeatIntervalNanos(isFrequent) - getTickNanos() * 4 / 5;
     }
 
+    /** Returns the time by which a frequent heartbeat or an acknowledgement is overdue when the other paths are probed. */
+    long getSuspicionNanos() {
+        return base.heartbeatIntervalNanos() + getTickNanos();
+    }
+
+    /** Returns what is assumed of a path whose round trip has not been measured. */
+    long getLongestRoundTripNanos() {
+        return base.failureTimeoutNanos();
+    }
+
+    /** Returns the time between two connection attempts that live data waits for, or between any others. */
+    long getRetryIntervalNanos(boolean isRare) {
+        return base.retryIntervalNanos() * (isRare ? 4 : 1);
+    }
+
+    /** Returns the time for which an unused link, or a connection without a handshake, is kept. */
+    long getIdleTimeoutNanos() {
+        return base.sessionTimeoutNanos() + 2 * getRetryIntervalNanos(true);
+    }
+
+    long getConnectTimeoutNanos() {
+        return 2 * getIdleTimeoutNanos();
+    }
+
     /** Returns the silence after which the sender of frequent heartbeats, or of rare ones, is unreachable. */
     long getFailureTimeoutNanos(boolean isFrequent) {
         return isFrequent

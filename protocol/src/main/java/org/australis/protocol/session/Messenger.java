@@ -17,9 +17,6 @@ public interface Messenger {
      */
     Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler);
 
-    /** Returns a LIVE session like {@link #connect} that always passes through a node of {@code relayRegion}. */
-    Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler);
-
     /** Accepts sessions of a service. An accepted session is open when {@code acceptor} gets it. */
     void listen(Service service, Function<Session, SessionHandler> acceptor);
 
@@ -28,4 +25,6 @@ public interface Messenger {
 
     /** Reads the failure detector's clock, which stands still while this process is paused or behind in reading. */
     long getObserverNanos();
+
+    LinkStatistics getStatistics();
 }

@@ -88,6 +88,13 @@ final class MultiplexedSession implements Session {
     }
 
     @Override
+    public void keepStandbyRelays() {
+        if (dialer != null && !closed) {
+            dialer.keepStandbyRelays(this);
+        }
+    }
+
+    @Override
     public long getRoundTripNanos() {
         return peerClock.getRoundTripNanos();
     }

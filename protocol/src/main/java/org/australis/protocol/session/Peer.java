@@ -2,6 +2,7 @@ package org.australis.protocol.session;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The failure detector for one node or client. Every frame from it is a heartbeat, on any link and by any path. It exists
@@ -26,6 +27,19 @@ final class Peer {
         lastHeardNanos = Math.max(lastHeardNanos, clock.getEventNanos() - ageNanos);
     }
 
+    /** Returns the relay of a link that has given up its direct path, or null. */
+    @Nullable
+    String findRelayInUse() {
+        for (Link link : links) {
+            if (link.getActivePath().connection instanceof Tunnel tunnel
+                    && !link.hasDirectStandby()
+                    && link.getSilenceNanos() < link.getFailureTimeoutNanos()) {
+                return tunnel.getRelayName();
+            }
+        }
+        return null;
+    }
+
     long getSilenceNanos() {
         return Math.max(0, clock.getNanos() - lastHeardNanos);
     }
@@ -33,13 +47,12 @@ final class Peer {
     /** Returns whether the peer has answered, and is silent for less than the shortest failure timeout of its links. */
     boolean isReachable() {
         long timeoutNanos = Long.MAX_VALUE;
-        long silenceNanos = getSilenceNanos();
+
         for (Link link : links) {
             if (link.hasReceivedFrame()) {
                 timeoutNanos = Math.min(timeoutNanos, link.getFailureTimeoutNanos());
-                silenceNanos = Math.min(silenceNanos, link.isRelayed() ? link.getSilenceNanos() : silenceNanos);
             }
         }
-        return timeoutNanos != Long.MAX_VALUE && silenceNanos < timeoutNanos;
+        return timeoutNanos != Long.MAX_VALUE && getSilenceNanos() < timeoutNanos;
     }
 }

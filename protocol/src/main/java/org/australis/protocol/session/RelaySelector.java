@@ -1,7 +1,6 @@
 package org.australis.protocol.session;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.australis.core.config.ClusterConfig;
-import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * of a region that is really cut off does not grow with the number of connections to it.
  */
 final class RelaySelector {
-    private static final long MIN_PROBE_INTERVAL_NANOS = Timestamps.SECOND;
+
     private static final int PROBES_PER_DOUBLING = 3;
     private static final int MAX_DOUBLING_COUNT = 3;
 
@@ -35,6 +33,7 @@ final class RelaySelector {
     private final String localRegion;
     private final Predicate<String> directlyResponsive;
     private final RandomGenerator random;
+    private final long minProbeIntervalNanos;
     private final Map<String, String> regionsByNode = new HashMap<>();
     private final Map<String, List<String>> nodesByRegion = new TreeMap<>();
     private final Map<String, Route> routesByRegion = new HashMap<>();
@@ -44,11 +43,13 @@ final class RelaySelector {
             String localRegion,
             ClusterConfig config,
             Predicate<String> directlyResponsive,
-            RandomGenerator random) {
+            RandomGenerator random,
+            long minProbeIntervalNanos) {
         this.localName = localName;
         this.localRegion = localRegion;
         this.directlyResponsive = directlyResponsive;
         this.random = random;
+        this.minProbeIntervalNanos = minProbeIntervalNanos;
         for (ClusterConfig.Node node : config.nodes()) {
             regionsByNode.put(node.name(), node.region());
             nodesByRegion
@@ -73,17 +74,9 @@ final class RelaySelector {
             return null;
         }
         int doublingCount = Math.min(route.probeCount / PROBES_PER_DOUBLING, MAX_DOUBLING_COUNT);
-        route.nextProbeTime = now + (MIN_PROBE_INTERVAL_NANOS << doublingCount);
+        route.nextProbeTime = now + (minProbeIntervalNanos << doublingCount);
         List<String> candidates = listCandidates(targetName);
         return candidates.isEmpty() ? null : candidates.get(route.probeCount++ % candidates.size());
-    }
-
-    /** Returns a node of {@code region} that is known to be reachable, or else a random one. */
-    String selectRelay(String region) {
-        List<String> nodeNames = new ArrayList<>(nodesByRegion.getOrDefault(region, List.of()));
-
-        Collections.shuffle(nodeNames, random);
-        return nodeNames.stream().filter(directlyResponsive).findFirst().orElse(nodeNames.getFirst());
     }
 
     /** Records that the target was reached through {@code relayName}, or directly if that is null. */

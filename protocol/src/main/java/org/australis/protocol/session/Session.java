@@ -50,6 +50,12 @@ public interface Session {
      */
     long getFrameAgeNanos();
 
+    /**
+     * On the connecting side of a LIVE session, keeps idle tunnels to the peer through a few third regions. If the direct
+     * path fails, the session then continues after one relayed round trip. All sessions to the peer share them.
+     */
+    void keepStandbyRelays();
+
     /** Returns the smallest recent round trip of the connection, or 0 if none has been measured. */
     long getRoundTripNanos();
 

@@ -19,6 +19,6 @@ public interface SessionHandler {
      */
     default void onRefusal(Session session, AustralisException cause) {}
 
-    /** The peer closed the session, or its connection failed or was silent for 3 s. */
+    /** The peer closed the session, or its link failed or was silent for the session timeout. */
     default void onClose(Session session) {}
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
@@ -23,15 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class SessionMessenger implements Messenger {
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
-    private record DialerKey(
-            String nodeName,
-            TrafficClass trafficClass,
-            @Nullable String relayRegion,
-            int stripeIndex) {}
+    private record DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex) {}
 
     private final String name;
     private final ClusterConfig config;
     private final RelaySelector relaySelector;
+    private final RelayPool relayPool;
     private final MemoryBudget clientMessageBudget = MemoryBudget.createHeapShare("the messages of clients", 8);
     private final Environment environment;
     private final String token;
@@ -65,7 +63,14 @@ public final class SessionMessenger implements Messenger {
         this.config = config;
         timeouts = new LinkTimeouts(environment.timeouts());
         observerClock = new ObserverClock(environment.clock(), environment.scheduler());
-        relaySelector = new RelaySelector(name, region, config, this::isDirectlyReachable, environment.random());
+        relaySelector = new RelaySelector(
+                name,
+                region,
+                config,
+                this::isDirectlyReachable,
+                environment.random(),
+                timeouts.getRetryIntervalNanos(true));
+        relayPool = new RelayPool(this, config, region);
     }
 
     /** Starts accepting connections from other processes, and relaying theirs. */
@@ -78,18 +83,12 @@ public final class SessionMessenger implements Messenger {
 
     @Override
     public Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, trafficClass, null, 0)).addSession(service, handler);
+        return getDialer(new DialerKey(nodeName, trafficClass, 0)).addSession(service, handler);
     }
 
     @Override
     public Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, null, stripeIndex))
-                .addSession(service, handler);
-    }
-
-    @Override
-    public Session connectThroughRegion(String relayRegion, String nodeName, Service service, SessionHandler handler) {
-        return getDialer(new DialerKey(nodeName, TrafficClass.LIVE, relayRegion, 0))
+        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, stripeIndex))
                 .addSession(service, handler);
     }
 
@@ -109,6 +108,14 @@ public final class SessionMessenger implements Messenger {
     @Override
     public long getObserverNanos() {
         return observerClock.getNanos();
+    }
+
+    @Override
+    public LinkStatistics getStatistics() {
+        Map<TrafficClass, Long> unacknowledgedBytes = new EnumMap<>(TrafficClass.class);
+        List<Link> links = listLinks();
+        links.forEach(link -> unacknowledgedBytes.merge(link.getTrafficClass(), link.getBytesInFlight(), Long::sum));
+        return new LinkStatistics((int) links.stream().filter(Link::isRelayed).count(), unacknowledgedBytes);
     }
 
     LinkTimeouts getTimeouts() {
@@ -156,8 +163,37 @@ public final class SessionMessenger implements Messenger {
         return name.equals(nodeName);
     }
 
-    Handshake createHandshake(TrafficClass trafficClass) {
-        return new Handshake(name, token, trafficClass, peerKind);
+    RelayPool getRelayPool() {
+        return relayPool;
+    }
+
+    RandomGenerator getRandom() {
+        return environment.random();
+    }
+
+    boolean hasLiveDialer(String nodeName) {
+        return dialers.containsKey(new DialerKey(nodeName, TrafficClass.LIVE, 0));
+    }
+
+    @Nullable
+    String findRelayInUse(String nodeName) {
+        Peer peer = peers.get(nodeName);
+        return peer == null ? null : peer.findRelayInUse();
+    }
+
+    @Nullable
+    Link findResumedLink(Handshake handshake, Principal principal) {
+        Peer peer = peers.get(handshake.name());
+        return peer == null
+                ? null
+                : peer.getLinks().stream()
+                        .filter(link -> link.isResumedBy(handshake, principal))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    Handshake createHandshake(TrafficClass trafficClass, long linkId, boolean isResumption) {
+        return new Handshake(name, token, trafficClass, peerKind, linkId, isResumption);
     }
 
     Principal authenticatePeer(Handshake handshake, Transport.Connection connection) {
@@ -215,11 +251,10 @@ public final class SessionMessenger implements Messenger {
 
     private Dialer getDialer(DialerKey key) {
         scheduleTick();
-        return dialers.computeIfAbsent(
-                key, _ -> new Dialer(this, key.nodeName(), key.trafficClass(), key.relayRegion()));
+        return dialers.computeIfAbsent(key, _ -> new Dialer(this, key.nodeName(), key.trafficClass()));
     }
 
-    private boolean isDirectlyReachable(String nodeName) {
+    boolean isDirectlyReachable(String nodeName) {
         Peer peer = peers.get(nodeName);
         return peer != null && peer.isReachable() && peer.getLinks().stream().noneMatch(Link::isRelayed);
     }
@@ -279,8 +314,10 @@ public final class SessionMessenger implements Messenger {
             link.tick(now);
             isIdle &= link.isControl();
         }
+        long observedNanos = observerClock.getNanos();
+        relayPool.tick(observedNanos);
         for (Map.Entry<DialerKey, Dialer> entry : new ArrayList<>(dialers.entrySet())) {
-            if (!entry.getValue().tick(now)) {
+            if (!entry.getValue().tick(observedNanos)) {
                 dialers.remove(entry.getKey());
             }
         }

@@ -24,6 +24,10 @@ final class Tunnel implements Transport.Connection, SessionHandler {
         relaySession = messenger.connect(relayName, Service.RELAY, trafficClass, this);
     }
 
+    String getRelayName() {
+        return relaySession.getPeerName();
+    }
+
     @Override
     public void send(byte[] frame) {
         relaySession.send(writer -> writer.writeRaw(frame, 0, frame.length));

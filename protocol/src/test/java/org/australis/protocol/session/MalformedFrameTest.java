@@ -56,10 +56,10 @@ class MalformedFrameTest {
         for (int index = 0; index < 2000; index++) {
             byte[] frame = new byte[random.nextInt(60)];
             random.nextBytes(frame);
-            if (frame.length > 21 && index % 4 != 0) {
-                // A valid frame type and acknowledgement let the records be parsed.
+            if (frame.length > FrameWriter.HEADER_BYTES && index % 4 != 0) {
+                // A valid frame type, acknowledgement and sequence number let the records be parsed.
                 frame[0] = 0;
-                Arrays.fill(frame, 17, 21, (byte) 0);
+                Arrays.fill(frame, 17, FrameWriter.HEADER_BYTES, (byte) 0);
             }
             RawPeer peer = new RawPeer(HANDSHAKE, frame);
             closedCount += world.tryRunUntil(() -> peer.closed, 3 * MILLISECOND) ? 1 : 0;

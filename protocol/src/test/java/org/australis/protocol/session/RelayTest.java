@@ -28,7 +28,8 @@ class RelayTest {
     @Test
     void partialSplitIsBypassedUntilItHeals() {
         world.getNetwork().split("a", "b");
-        world.runUntil(() -> clientEvents.openCount == 2, 2500 * MILLISECOND);
+        awaitDelivery(2500 * MILLISECOND);
+        serverEvents.messages.clear();
         RecordingHandler.sendBytes(session, new byte[3_000_000]);
         world.runFor(30 * SECOND);
         assertThat(serverEvents.messages)
@@ -37,7 +38,7 @@ class RelayTest {
                 .isEqualTo(3_000_000);
         assertThat(serverEvents.acceptedSessions.getLast().getPeerName()).isEqualTo("a");
         assertThat(session.getRoundTripNanos()).isBetween(80 * MILLISECOND, 90 * MILLISECOND);
-        assertThat(clientEvents.openCount).isEqualTo(2);
+        assertThat(clientEvents.openCount).isEqualTo(1);
 
         world.getNetwork().heal();
         assertThat(world.tryRunUntil(() -> !session.isOpen(), 1400 * MILLISECOND))
@@ -50,21 +51,21 @@ class RelayTest {
     @Test
     void oneWaySplitIsBypassed() {
         world.getNetwork().splitOneWay(List.of("b"), List.of("a"));
-        world.runUntil(() -> serverEvents.acceptedSessions.size() == 2, 5 * SECOND);
+        awaitDelivery(5 * SECOND);
     }
 
     @Test
     void relayThatCannotReachTheTargetIsSkipped() {
         world.getNetwork().split(List.of("a", "c"), List.of("b"));
-        world.runUntil(() -> serverEvents.acceptedSessions.size() == 2, 9 * SECOND);
+        awaitDelivery(9 * SECOND);
     }
 
     @Test
     void crashedRelayIsReplaced() {
         world.getNetwork().split("a", "b");
-        world.runUntil(() -> serverEvents.acceptedSessions.size() == 2, 5 * SECOND);
+        awaitDelivery(5 * SECOND);
         world.getProcess("c").crash();
-        world.runUntil(() -> serverEvents.acceptedSessions.size() == 3, 8 * SECOND);
+        awaitDelivery(8 * SECOND);
         assertThat(network.failures).isEmpty();
     }
 
@@ -76,5 +77,22 @@ class RelayTest {
         world.runFor(100 * SECOND);
         long directAttemptCount = 400;
         assertThat(world.getNetwork().getConnectCount() - connectCount).isLessThan(directAttemptCount * 11 / 10);
+    }
+
+    /** Waits until a message has passed in each direction. One that a reset of the session discards is sent again. */
+    private void awaitDelivery(long timeoutNanos) {
+        int serverCount = serverEvents.messages.size();
+        int clientCount = clientEvents.messages.size();
+        int[] sentOpenCount = {0};
+        world.runUntil(
+                () -> {
+                    if (sentOpenCount[0] < serverEvents.acceptedSessions.size()) {
+                        sentOpenCount[0] = serverEvents.acceptedSessions.size();
+                        RecordingHandler.sendBytes(session, new byte[1]);
+                        RecordingHandler.sendBytes(serverEvents.acceptedSessions.getLast(), new byte[1]);
+                    }
+                    return serverEvents.messages.size() > serverCount && clientEvents.messages.size() > clientCount;
+                },
+                timeoutNanos);
     }
 }

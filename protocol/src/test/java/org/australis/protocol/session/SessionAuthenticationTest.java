@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
-import org.australis.core.io.Capacities;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireWriter;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.Endpoints;
 import org.australis.protocol.security.Authenticator;
@@ -46,14 +46,11 @@ class SessionAuthenticationTest {
             @Override
             public void onConnect() {
                 tunnel.send(new Handshake("a", TestNetwork.TOKEN, TrafficClass.LIVE, claimedKind).encode());
-                FrameWriter writer = new FrameWriter(
-                        tunnel,
-                        client.environment().clock(),
-                        new PeerClock(),
-                        Capacities.DEFAULT.creditBytes(),
-                        TrafficClass.LIVE);
-                writer.writeOpen(0, Service.FEED);
-                writer.sendFrame();
+                WireWriter frame = new WireWriter();
+                frame.writeRaw(new byte[FrameWriter.HEADER_BYTES], 0, FrameWriter.HEADER_BYTES);
+                frame.writeVarLong(RecordType.OPEN.createTag(0));
+                frame.writeEnum(Service.FEED);
+                tunnel.send(frame.toByteArray());
             }
 
             @Override

@@ -34,7 +34,7 @@ class SessionMessengerTest {
         }
         world.runUntil(() -> serverEvents.messages.size() == 200, 25 * MILLISECOND);
         assertThat(world.getNetwork().getFrameCount() - frameCount).isEqualTo(1);
-        assertThat(world.getNetwork().getByteCount() - byteCount).isEqualTo(21 + 200 * 3);
+        assertThat(world.getNetwork().getByteCount() - byteCount).isEqualTo(FrameWriter.HEADER_BYTES + 200 * 3);
         assertThat(world.getNetwork().getConnectCount()).isEqualTo(1);
         assertThat(serverEvents.messages.get(199)).containsExactly((byte) 199);
     }
