@@ -27,6 +27,7 @@ import org.australis.core.storage.FileFormats;
 import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.WorkMeter;
+import org.australis.protocol.session.LinkStatistics;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles the services of one node on its endpoint. Use it on the event loop. */
@@ -115,6 +116,10 @@ public final class ClusterNode {
 
     public Catalog getCatalog() {
         return catalog;
+    }
+
+    public LinkStatistics getLinkStatistics() {
+        return endpoint.messenger().getStatistics();
     }
 
     /** Returns the status of the replicas on this node. */

@@ -110,6 +110,16 @@ final class NettyEventLoop implements Scheduler {
         return stallDetector.getStatistics();
     }
 
+    int getQueueLength(LoopQueue queue) {
+        requireLoopThread();
+        return switch (queue) {
+            case NETWORK -> networkEvents.size();
+            case TASK -> tasks.size();
+            case COMPUTATION -> computations.size();
+            case BACKGROUND -> backgroundTasks.size();
+        };
+    }
+
     boolean isLoopThread() {
         return ioLoop.inEventLoop();
     }

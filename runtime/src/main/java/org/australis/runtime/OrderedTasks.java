@@ -15,6 +15,10 @@ final class OrderedTasks {
         return () -> entries.remove(entry);
     }
 
+    int size() {
+        return entries.size();
+    }
+
     boolean isEmpty() {
         return entries.isEmpty();
     }

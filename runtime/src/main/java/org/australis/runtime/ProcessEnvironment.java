@@ -135,6 +135,11 @@ public final class ProcessEnvironment implements AutoCloseable {
         return loop.getStatistics();
     }
 
+    /** For the loop's thread only. */
+    public int getQueueLength(LoopQueue queue) {
+        return loop.getQueueLength(queue);
+    }
+
     /** Only a node has these. */
     public StorageStatistics getStorageStatistics() {
         return Objects.requireNonNull(nodeStorage).getStatistics();

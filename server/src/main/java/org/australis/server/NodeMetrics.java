@@ -22,6 +22,9 @@ import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.WorkMeter;
+import org.australis.protocol.session.LinkStatistics;
+import org.australis.protocol.session.TrafficClass;
+import org.australis.runtime.LoopQueue;
 import org.australis.runtime.LoopStatistics;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.runtime.StorageStatistics;
@@ -47,6 +50,7 @@ final class NodeMetrics {
         List<MetricSnapshot> metrics = new ArrayList<>(collectProcessMetrics());
         metrics.addAll(
                 collectFragmentMetrics(process.compute(this::listReplicas).join()));
+        metrics.addAll(process.compute(this::collectQueueMetrics).join());
         List<WorkMeter.Total> totals = process.compute(node::listWorkTotals).join();
         metrics.add(createWorkCounter("australis_steps", "Steps of lanes.", totals, WorkMeter.Total::stepCount));
         metrics.add(
@@ -96,6 +100,33 @@ final class NodeMetrics {
                         toSeconds(loop.busyNanos())),
                 createCounter(
                         "australis_event_loop_stalls", "Turns that took over 200 ms.", (double) loop.stallCount()));
+    }
+
+    /** Runs on the event loop. */
+    private List<MetricSnapshot> collectQueueMetrics() {
+        LinkStatistics links = node.getLinkStatistics();
+        return List.of(
+                createEnumGauge(
+                        "australis_event_loop_queue_length",
+                        "Work that waits for the event loop.",
+                        "queue",
+                        List.of(LoopQueue.values()),
+                        process::getQueueLength),
+                createEnumGauge(
+                        "australis_link_unacknowledged_bytes",
+                        "Bytes that peers have not acknowledged.",
+                        "class",
+                        List.of(TrafficClass.values()),
+                        trafficClass -> links.unacknowledgedBytes().getOrDefault(trafficClass, 0L)),
+                createGauge("australis_relayed_links", "Links that pass through a relay.", links.relayedLinkCount()));
+    }
+
+    private static <T extends Enum<T>> MetricSnapshot createEnumGauge(
+            String name, String help, String label, List<T> constants, ToLongFunction<T> value) {
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+        constants.forEach(constant -> gauge.dataPoint(createPoint(
+                Labels.of(label, constant.name().toLowerCase(Locale.ROOT)), (double) value.applyAsLong(constant))));
+        return gauge.build();
     }
 
     /** Runs on the event loop. */

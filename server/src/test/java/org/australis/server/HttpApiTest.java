@@ -187,7 +187,11 @@ class HttpApiTest {
         assertThat(queries.findValuesAsText("max_delay")).containsExactly("3s");
         String replica = queries.findValuesAsText("node").getFirst();
         assertThat(send(createRequest(replica, "/metrics")).body())
-                .contains("# TYPE australis_event_loop_busy_seconds_total counter", "query=\"e_bright\"");
+                .contains("# TYPE australis_event_loop_busy_seconds_total counter", "query=\"e_bright\"")
+                .contains(
+                        "australis_event_loop_queue_length{queue=\"computation\"}",
+                        "australis_link_unacknowledged_bytes{class=\"live\"}",
+                        "australis_relayed_links 0");
     }
 
     @ParameterizedTest
