@@ -152,6 +152,7 @@ final class Dialer {
         Link newLink = new Link(messenger, connection, kind, nodeName, Principal.ofNode(nodeName), handshake, this);
         link = newLink;
         messenger.addLink(newLink);
+        newLink.logRelay(newLink.getActivePath());
         newLink.requestFlush();
         openPendingSessions(Long.MAX_VALUE);
         return newLink.getActivePath();

@@ -157,9 +157,7 @@ final class Link {
 
     /** On the dialer, switches to {@code path}. The tunnels that the link carries close if it is relayed itself. */
     void activatePath(Path path) {
-        if (path.isRelayed() != isRelayed()) {
-            LOGGER.debug("The {} link to {} is now {}", trafficClass, peerName, path.kind);
-        }
+        logRelay(path);
         paths.activatePath(path);
         maintainPaths();
         for (Map.Entry<Long, MultiplexedSession> entry : new LinkedHashMap<>(sessions).entrySet()) {
@@ -167,6 +165,13 @@ final class Link {
                 closeSession(entry.getKey());
                 entry.getValue().notifyClose();
             }
+        }
+    }
+
+    void logRelay(Path path) {
+        if (path.connection instanceof Tunnel tunnel) {
+            LOGGER.info(
+                    "Reaching {} through {}, because the direct link does not work", peerName, tunnel.getRelayName());
         }
     }
 
