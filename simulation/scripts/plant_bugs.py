@@ -50,13 +50,15 @@ def build_copy(root):
 
 
 def run_test(root, class_path, bug):
-    """Runs the test of `bug`, on its `seeds` if it has any, and returns the first failure, or None if it passes."""
+    """Runs the test of `bug`, on its seeds if it has any, and returns the first failure, or None if it passes."""
     class_name, method = bug["test"].split("#")
     package = re.search(r"package (.*);", find_source(root, class_name).read_text())[1]
     selectors = [f"--select-method={package}.{class_name}#{method}"]
     command = [Path(os.environ["JAVA_HOME"], "bin/java"), "-ea", "-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
-    if "seeds" in bug:
-        command.append("-DsoakSeeds=" + ",".join(map(str, bug["seeds"])))
+    if seeds := bug.get("seeds", range(1, bug.get("seed_count", 0) + 1)):
+        command.append("-DsoakSeeds=" + ",".join(map(str, seeds)))
+    if "faults" in bug:
+        command.append("-DsoakFaults=" + ",".join(bug["faults"]))
     command += ["-cp", class_path, "org.junit.platform.console.ConsoleLauncher", "execute", "--details=summary", "--fail-fast"]
     result = subprocess.run(command + selectors, capture_output=True, text=True, timeout=TEST_TIMEOUT_SECONDS, check=False)
     if result.returncode == 0:
@@ -94,11 +96,12 @@ def main():
 
         def check_bug(name):
             bug = bugs[name]
-            if failure := run_test(root, class_path, bug):
-                verdict = "FAILS WITHOUT THE BUG"
-            else:
-                failure = run_with_bug(root, class_path, bug)
-                verdict = "caught" if failure else "ESCAPED"
+            failure = run_with_bug(root, class_path, bug)
+            verdict = "caught" if failure else "ESCAPED"
+            if failure and "seed_count" in bug:
+                bug = bug | {"seeds": [int(re.search(r"seed (\d+)", failure)[1])]}
+            if failure and (control_failure := run_test(root, class_path, bug)):
+                verdict, failure = "FAILS WITHOUT THE BUG", control_failure
             print(f"{verdict}: {name}, {bug['test']}\n    {failure or ''}", flush=True)
             return verdict == "caught"
 

@@ -1,5 +1,6 @@
 package org.australis.simulation.random;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.australis.simulation.invariant.Violation.Severity;
@@ -8,8 +9,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Runs the seeds of {@code australis soak}, with every fault kind and small capacities. {@code -DsoakSeeds=A,B} selects
- * others. About 2% of such seeds are late (docs/simulation.md), so only {@link RandomSimulationTest} rejects lateness.
+ * Runs the seeds of {@code australis soak}, with every fault kind and small capacities. {@code -DsoakSeeds=A,B} and {@code
+ * -DsoakFaults=KIND,KIND} select others. About 2% of such seeds are late (docs/simulation.md), so only {@link RandomSimulationTest} rejects lateness.
  */
 class AllFaultsSimulationTest {
     static LongStream listSeeds() {
@@ -24,11 +25,18 @@ class AllFaultsSimulationTest {
     @MethodSource("listSeeds")
     void noRowIsWrongOrLostAndNothingStallsForGood(long seed) {
         try {
-            new RandomSimulation(seed, FaultKind.ALL, true).run();
+            new RandomSimulation(seed, listFaultKinds(), true).run();
         } catch (AssertionError failure) {
             if (ViolationError.findSeverity(failure) != Severity.LATENESS) {
                 throw failure;
             }
         }
+    }
+
+    private static List<FaultKind> listFaultKinds() {
+        String names = System.getProperty("soakFaults");
+        return names == null
+                ? FaultKind.ALL
+                : Stream.of(names.split(",")).map(FaultKind::valueOf).toList();
     }
 }
