@@ -5,27 +5,40 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** docs/simulation.md lists the budgets that seeds exceed. */
+/** docs/simulation.md lists the budgets that other seeds exceed. */
 class OverloadSimulationTest {
     @Test
     void clusterRecoversFromABurstWithinTheBudgetsOfTimeAndWork() {
-        OverloadResult result = new OverloadSimulation(12, 70, List.of(Trigger.BURST), _ -> {}).measureOverload();
+        OverloadResult result = measureOverload(12, 70, Trigger.BURST);
         assertThat(result.listViolations())
                 .extracting(Budget.Measurement::budget)
-                .doesNotContain(Budget.HEALTHY_OUTPUT, Budget.RECOVERY_TIME, Budget.LIVE_CPU, Budget.LIVE_WAN);
+                .isSubsetOf(Budget.SPAN_COMPUTATIONS);
         assertThat(result.utilization()).isCloseTo(0.7, within(0.03));
         // If work took no time, the backlog of 18 s would end within a second.
         assertThat(result.getMeasurement(Budget.RECOVERY_TIME).value()).isGreaterThan(5);
     }
 
+    @ParameterizedTest
+    @CsvSource({"11, 70, DISK_STALL", "53, 70, RESTART", "9, 90, SLOW_CPU"})
+    void clusterRecoversWithinEveryBudget(long seed, int utilizationPercent, Trigger trigger) {
+        assertThat(measureOverload(seed, utilizationPercent, trigger).listViolations())
+                .isEmpty();
+    }
+
     @Test
-    void saturatedClusterLosesNothingAndAnswersStatements() {
-        OverloadResult result = new OverloadSimulation(3, 150, List.of(Trigger.values()), _ -> {}).measureOverload();
+    void saturatedClusterLosesNothingAnswersStatementsAndNamesTheOverload() {
+        OverloadResult result = measureOverload(3, 150, Trigger.SLOW_CPU);
         assertThat(result.listViolations())
                 .extracting(Budget.Measurement::budget)
-                .doesNotContain(Budget.ANSWER_TIME, Budget.HEAP_GROWTH);
+                .isSubsetOf(Budget.SOURCE_RATE);
         assertThat(result.getMeasurement(Budget.HEAP_GROWTH).value()).isPositive();
         assertThat(result.getMeasurement(Budget.SOURCE_RATE).limit()).isCloseTo(1.1 / 1.5, within(1e-9));
+    }
+
+    private static OverloadResult measureOverload(long seed, int utilizationPercent, Trigger trigger) {
+        return new OverloadSimulation(seed, utilizationPercent, List.of(trigger), _ -> {}).measureOverload();
     }
 }
