@@ -113,7 +113,12 @@ final class BufferedFile implements Storage.File {
 
     /** See {@link Storage#prefetch}. */
     void prefetch(long position, int length, Runnable callback) {
-        byte[] bytes = new byte[Math.clamp(size - position, 0, length)];
+        int byteCount = Math.clamp(size - position, 0, length);
+        if (index.contains(position, position + byteCount)) {
+            callback.run();
+            return;
+        }
+        byte[] bytes = new byte[byteCount];
         Path absolutePath = context.root().resolve(path);
         long expectedReplacementCount = replacementCount;
         queue.submit(bytes.length, () -> {
@@ -167,7 +172,10 @@ final class BufferedFile implements Storage.File {
     public void overwrite(long position, byte[] bytes) {
         awaitCapacity(bytes.length);
         beginWrite();
-        invalidatePrefetches();
+        // Each sync replaces the marker in the head, which no read takes from a prefetch.
+        if (head == null || position + bytes.length > HEAD_BYTES) {
+            invalidatePrefetches();
+        }
         // One operation, since a kill between two would tear a sector. It precedes the pages that it fills.
         byte[] copy = bytes.clone();
         queue.submit(copy.length, () -> getDiskFile().overwrite(position, copy));
@@ -280,16 +288,17 @@ final class BufferedFile implements Storage.File {
         if (position < 0 || position > size - length) {
             throw createReadError(position, length, new EOFException("the file has " + size + " bytes"));
         }
-        if (position + length > HEAD_BYTES) {
-            index.read(position, target, offset, length, this::readFromDisk);
-            return;
-        }
-        if (head == null) {
+        if (head == null && position + length <= HEAD_BYTES) {
             byte[] bytes = new byte[HEAD_BYTES];
             index.read(0, bytes, 0, (int) Math.min(size, HEAD_BYTES), this::readFromDisk);
             head = bytes;
         }
-        System.arraycopy(head, (int) position, target, offset, length);
+        int headLength = 0;
+        if (head != null && position < HEAD_BYTES) {
+            headLength = (int) Math.min(length, HEAD_BYTES - position);
+            System.arraycopy(head, (int) position, target, offset, headLength);
+        }
+        index.read(position + headLength, target, offset + headLength, length - headLength, this::readFromDisk);
     }
 
     private void readFromDisk(long position, byte[] target, int offset, int length) {

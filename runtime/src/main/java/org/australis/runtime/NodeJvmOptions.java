@@ -59,6 +59,8 @@ public final class NodeJvmOptions {
         // A heap that grows on demand does so in full collections.
         options.add("-Xms" + heapMebibytes + "m");
         options.add("-Xmx" + heapMebibytes + "m");
+        // The default equals the heap size, which the write queue alone may take.
+        options.add("-XX:MaxDirectMemorySize=" + 2 * heapMebibytes + "m");
         // -XX:+AlwaysPreTouch would delay a restart, and map the heaps of idle nodes.
         options.add("-Daustralis.preTouchMebibytes=" + heapMebibytes);
         // Caches and open panes live for seconds. Promoted, they would cause a full collection twice a minute.

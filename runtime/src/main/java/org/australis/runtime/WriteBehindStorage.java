@@ -23,8 +23,10 @@ import org.australis.core.io.Storage;
 final class WriteBehindStorage implements Storage, AutoCloseable {
     /** The bytes that may be unwritten, and the written bytes that stay in memory. */
     record Limits(long maxQueuedBytes, long cacheBytes) {
+        /** What a stall queues depends on the input rate and not on the heap, so a small heap gets a larger share. */
         static Limits deriveFromHeap(long heapBytes) {
-            return new Limits(heapBytes / 4, Math.min(heapBytes / 64, 64 << 20));
+            return new Limits(
+                    Math.max(heapBytes / 4, Math.min(heapBytes, 256 << 20)), Math.min(heapBytes / 32, 64 << 20));
         }
     }
 

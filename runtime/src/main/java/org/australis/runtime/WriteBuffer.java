@@ -64,6 +64,17 @@ final class WriteBuffer {
             }
         }
 
+        boolean contains(long from, long to) {
+            for (long position = from; position < to; ) {
+                Map.Entry<Long, Extent> entry = extentsByPosition.floorEntry(position);
+                if (entry == null || entry.getValue().getEnd() <= position) {
+                    return false;
+                }
+                position = entry.getValue().getEnd();
+            }
+            return true;
+        }
+
         void removeRange(long from, long to) {
             splitAt(from);
             splitAt(to);

@@ -24,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * retried, because its caller has already returned. A missing file or any other exception stops the process.
  */
 final class WriteQueue implements AutoCloseable {
-    /** An upper bound on the heap that an operation holds. It counts towards the operation's size. */
-    static final int OPERATION_OVERHEAD_BYTES = 256;
+    /** Counts towards an operation's size. An operation holds under a quarter of this on the heap. */
+    static final int OPERATION_OVERHEAD_BYTES = 1024;
 
     private static final Logger LOG = LoggerFactory.getLogger(WriteQueue.class);
     /** The period of retries and of measuring free space, and the longest delay of a write that nobody waits for. */

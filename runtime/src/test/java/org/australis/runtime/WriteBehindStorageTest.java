@@ -190,6 +190,33 @@ class WriteBehindStorageTest {
     }
 
     @Test
+    void aPrefetchSurvivesAChangeOfTheSyncMarker() throws Exception {
+        byte[] bytes = createBytes(10_000);
+        Files.write(root.resolve("old"), bytes);
+        storage.close();
+        storage = openStorage();
+        Storage.File file = storage.open("old");
+        readBytes(file, 0, 8);
+        long blockedNanos = storage.getStatistics().blockedNanos();
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        storage.prefetch("old", 0, MEBIBYTE, () -> result.complete(readBytes(file, 0, bytes.length)));
+        bytes[20]++;
+        file.overwrite(20, new byte[] {bytes[20]});
+        runTasksUntil(result::isDone);
+        assertThat(result.get()).isEqualTo(bytes);
+        assertThat(storage.getStatistics().blockedNanos()).isEqualTo(blockedNanos);
+    }
+
+    @Test
+    void aPrefetchOfUnwrittenBytesDoesNotWaitForAStalledDisk() {
+        disk.stall();
+        storage.open("data").append(createBytes(10_000), 0, 10_000);
+        CompletableFuture<Boolean> prefetched = new CompletableFuture<>();
+        storage.prefetch("data", 100, MEBIBYTE, () -> prefetched.complete(true));
+        assertThat(prefetched).isDone();
+    }
+
+    @Test
     void aWriteToAFileThatAnotherProcessHasChangedStopsTheLoop() throws Exception {
         Storage.File file = storage.open("data");
         file.append(new byte[9], 0, 9);
@@ -220,7 +247,11 @@ class WriteBehindStorageTest {
 
     private void runTasksUntil(BooleanSupplier condition) throws InterruptedException {
         while (!condition.getAsBoolean()) {
-            tasks.take().run();
+            Runnable task = tasks.poll(1, TimeUnit.SECONDS);
+            assertThat(failure).isNotDone();
+            if (task != null) {
+                task.run();
+            }
         }
     }
 

@@ -31,6 +31,7 @@ public final class SimulatedDisk {
     private final NavigableMap<String, FileContent> durableFiles = new TreeMap<>();
     private final List<Rename> pendingRenames = new ArrayList<>();
     private final List<Runnable> hungOperations = new ArrayList<>();
+    private final ReadCache readCache = new ReadCache();
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private long maxSyncNanos = 2 * Timestamps.MILLISECOND;
     private long lastCompletionTime;
@@ -71,6 +72,19 @@ public final class SimulatedDisk {
         List<Runnable> operations = List.copyOf(hungOperations);
         hungOperations.clear();
         operations.forEach(Runnable::run);
+    }
+
+    /**
+     * Removes the present content of all files from the process's memory, but for their headers. A prefetch of it takes as
+     * long as a sync, and any other read of it would block a real event loop.
+     */
+    public void evictCachedBytes() {
+        files.values().forEach(readCache::evictContent);
+    }
+
+    /** Returns the reads since the last call that would have blocked a real event loop, each with its stack trace. */
+    public List<Throwable> takeBlockingReads() {
+        return readCache.takeBlockingReads();
     }
 
     public boolean isHung() {
@@ -267,6 +281,16 @@ public final class SimulatedDisk {
         }
 
         @Override
+        public void prefetch(String path, long position, int length, Runnable callback) {
+            FileContent content = files.get(path);
+            if (content == null || !readCache.isEvicted(content, position)) {
+                callback.run();
+            } else {
+                submit(() -> readCache.runWithPrefetchedRange(content, position, length, callback), () -> {});
+            }
+        }
+
+        @Override
         public long getUsableBytes() {
             return SimulatedDisk.this.getUsableBytes();
         }
@@ -349,6 +373,7 @@ public final class SimulatedDisk {
         public void read(long position, byte[] target, int offset, int length) {
             storage.chargeCall(length);
             requireOpen().read(position, target, offset, length);
+            readCache.recordRead(path, content, position, length);
         }
 
         @Override

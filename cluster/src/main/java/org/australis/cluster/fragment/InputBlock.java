@@ -20,7 +20,7 @@ final class InputBlock implements FragmentInput {
     InputBlock(Scheduler scheduler, ScanInput input, long from, long limit, int rowCount) {
         key = input.getKey();
         span = new Span(from, input.findStepEnd(from, limit, rowCount));
-        rows = scheduler.offloadInBackground(input.readBacklog(from, span.to()));
+        rows = input.readBacklog(from, span.to()).thenCompose(scheduler::offloadInBackground);
     }
 
     CompletableFuture<Batch> getRows() {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
@@ -38,6 +39,9 @@ final class RecomputationQueue {
             new PriorityQueue<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
     /** The number of running steps of each block, oldest block first. */
     private final LinkedHashMap<InputBlock, Integer> stepCounts = new LinkedHashMap<>();
+
+    /** Precedes the next block. */
+    private @Nullable CompletableFuture<Void> indexPrefetch;
 
     private long nextSequence;
     private int runningStepCount;
@@ -145,6 +149,14 @@ final class RecomputationQueue {
         if (!stepCounts.keySet().stream().allMatch(block -> block.contains(input, position - 1))) {
             return null;
         }
+        if (indexPrefetch == null) {
+            indexPrefetch = input.prefetchIndexes(position, stableEnd, blockRowCount);
+            Futures.addCallbacks(indexPrefetch, _ -> scheduleDispatch(), _ -> scheduleDispatch());
+        }
+        if (!indexPrefetch.isDone()) {
+            return null;
+        }
+        indexPrefetch = null;
         InputBlock block = new InputBlock(scheduler, input, position, stableEnd, blockRowCount);
         stepCounts.put(block, 0);
         Futures.addCallbacks(block.getRows(), _ -> scheduleDispatch(), _ -> scheduleDispatch());

@@ -79,13 +79,29 @@ final class ReplicaUpload implements SessionHandler {
                     checkpoint.retainedFrom().get(output), request.outputEnds().get(output));
             cursors.add(replica.openCursor(output, from, checkpoint.cursor()));
         }
-        sender = new BacklogSender(scheduler, session, target -> {
-            if (!cursors.getFirst().sendNext(target)) {
+        sender = new BacklogSender(scheduler, session, new CursorSequence(cursors));
+        sender.onWritable();
+    }
+
+    private static final class CursorSequence implements BacklogSender.Cursor {
+        private final ArrayDeque<BacklogSender.Cursor> cursors;
+
+        CursorSequence(ArrayDeque<BacklogSender.Cursor> cursors) {
+            this.cursors = cursors;
+        }
+
+        @Override
+        public void prefetch(Runnable callback) {
+            cursors.getFirst().prefetch(callback);
+        }
+
+        @Override
+        public boolean sendNext(Session session) {
+            if (!cursors.getFirst().sendNext(session)) {
                 cursors.removeFirst();
             }
             return !cursors.isEmpty();
-        });
-        sender.onWritable();
+        }
     }
 
     /** Each message has the checkpoint's total size and its next part. A size of 0 means that the state is not ahead. */

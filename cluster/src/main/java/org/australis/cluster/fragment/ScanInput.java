@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -214,8 +215,13 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
                 : missingBySpan.computeIfAbsent(new Span(from, to), this::findMissing);
     }
 
-    /** Reads a stable span. The result decodes its rows, and may be called on another thread. */
-    Supplier<Batch> readBacklog(long from, long to) {
+    /** See {@link PartitionView#prefetchIndexes}. */
+    CompletableFuture<Void> prefetchIndexes(long from, long to, int rowCount) {
+        return view.prefetchIndexes(from, to, rowCount);
+    }
+
+    /** See {@link PartitionView#readBacklog}. */
+    CompletableFuture<Supplier<Batch>> readBacklog(long from, long to) {
         return view.readBacklog(from, to);
     }
 

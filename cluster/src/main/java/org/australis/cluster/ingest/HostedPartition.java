@@ -154,7 +154,7 @@ final class HostedPartition implements Member.Listener {
         long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(retentionStart);
-        store.getLog().scrubNextEntries(endpoint.capacities().blockBytes());
+        store.getLog().scrubNextRecords(endpoint.capacities().blockBytes());
         if (member.getEntry().members().size() > 1) {
             store.removeDamagedChunks();
         }

@@ -68,7 +68,7 @@ public final class IngestService implements LocalPartitions {
     }
 
     public void start() {
-        endpoint.messenger().listen(Service.INGEST_REPLICATION, _ -> new PeerAcceptor(router));
+        endpoint.messenger().listen(Service.INGEST_REPLICATION, _ -> new PeerAcceptor(router, endpoint.capacities()));
         endpoint.messenger()
                 .listen(
                         Service.SOURCE,

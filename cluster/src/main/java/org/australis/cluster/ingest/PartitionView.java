@@ -2,6 +2,7 @@ package org.australis.cluster.ingest;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.Batch;
@@ -83,10 +84,13 @@ public interface PartitionView {
     Batch read(long from, long to);
 
     /**
-     * Reads the logged rows of all streams in {@code [from, to)} without the caches of live input. The result decodes
-     * them, and may be called on another thread.
+     * Reads the committed rows of all streams in {@code [from, to)}, without the caches of live input and without
+     * waiting for the disk. The supplier decodes them, and may be called on another thread.
      */
-    Supplier<Batch> readBacklog(long from, long to);
+    CompletableFuture<Supplier<Batch>> readBacklog(long from, long to);
+
+    /** Completes when {@link #findStepEnd} and {@link #readBacklog} find the first rows of a span without waiting for the disk. */
+    CompletableFuture<Void> prefetchIndexes(long from, long to, int rowCount);
 
     /** Keeps rows at or after {@code time} from being trimmed, whatever the retention. The initial value keeps all. */
     void setConsumerFloor(long time);

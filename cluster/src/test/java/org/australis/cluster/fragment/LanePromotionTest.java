@@ -54,6 +54,7 @@ class LanePromotionTest {
         assertThat(scan.store
                         .getView()
                         .readBacklog(200 * TICK, 300 * TICK)
+                        .resultNow()
                         .get()
                         .rowCount())
                 .isEqualTo(35);

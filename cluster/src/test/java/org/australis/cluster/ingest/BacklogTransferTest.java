@@ -135,8 +135,8 @@ class BacklogTransferTest {
         PartitionView view = cluster.findView(cluster.getMember(2).getName());
         long digest = 0;
         for (long from = 0; from < segmentCount * TestSite.TICK; from += SECOND) {
-            digest +=
-                    RowHash.computeDigest(view.readBacklog(from, from + SECOND).get());
+            digest += RowHash.computeDigest(
+                    view.readBacklog(from, from + SECOND).resultNow().get());
         }
         assertThat(digest).isEqualTo(expectedDigest);
     }

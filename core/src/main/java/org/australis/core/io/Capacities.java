@@ -21,6 +21,11 @@ public record Capacities(
         return new Capacities(stepRowCount, creditBytes, blockBytes, newChunkBytes, newSpoolQuotaBytes, heapBytes);
     }
 
+    /** Returns how much a transfer reads from the disk at once. Each read costs two thread switches. */
+    public int getPrefetchBytes() {
+        return 4 * blockBytes;
+    }
+
     /** Returns the memory quota of one fragment. Encoding its checkpoint or output makes several copies, each one array. */
     public long getFragmentQuotaBytes() {
         return Math.min(512L << 20, heapBytes / 8);

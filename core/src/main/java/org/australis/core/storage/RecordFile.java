@@ -250,6 +250,13 @@ public final class RecordFile {
         return tryRead(file, position, size());
     }
 
+    /** Returns the unverified size of the record at {@code position}, with its overhead, or 0 if it cannot be one. */
+    public int readRecordSize(long position) {
+        long availableBytes = size() - position - RECORD_OVERHEAD_BYTES;
+        int length = availableBytes < 0 ? -1 : new WireReader(readRange(file, position, Integer.BYTES)).readInt();
+        return length < 0 || length > availableBytes ? 0 : RECORD_OVERHEAD_BYTES + length;
+    }
+
     static byte @Nullable [] tryRead(Storage.File file, long position, long size) {
         long availableBytes = size - position - RECORD_OVERHEAD_BYTES;
         if (availableBytes < 0) {

@@ -12,6 +12,11 @@ public final class BacklogSender {
     public interface Cursor {
         /** Does about 1 ms of work and sends what is ready. Returns false after the last message. */
         boolean sendNext(Session session);
+
+        /** Calls back, possibly at once, when {@link #sendNext} will not wait for the disk. */
+        default void prefetch(Runnable callback) {
+            callback.run();
+        }
     }
 
     private final Scheduler scheduler;
@@ -30,7 +35,8 @@ public final class BacklogSender {
         if (cursor != null && !scheduled && session.isWritable()) {
             scheduled = true;
             // Sending is cheap and other nodes wait for it, so it precedes the redo of any lane.
-            scheduler.executeInBackground(Timestamps.BEGINNING, this::sendNext);
+            Cursor current = cursor;
+            scheduler.executeInBackground(Timestamps.BEGINNING, () -> current.prefetch(this::sendNext));
         }
     }
 

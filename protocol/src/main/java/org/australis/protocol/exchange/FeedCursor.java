@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.feed.Feed;
 import org.australis.protocol.feed.FeedMessage;
 import org.australis.protocol.feed.OriginTimeline;
@@ -23,6 +24,7 @@ public final class FeedCursor implements BacklogSender.Cursor {
     private final LongPredicate isLost;
     private final Consumer<RuntimeException> failureListener;
     private long position;
+    private long prefetchedEnd = Timestamps.BEGINNING;
 
     /** Creates a cursor on a feed that stays readable until {@code isClosed}. A read error goes to {@code failureListener}, unless the
      * feed has quarantined the span; {@code isLost} tells whether no replica has the damaged span at a time. */
@@ -42,7 +44,25 @@ public final class FeedCursor implements BacklogSender.Cursor {
     }
 
     @Override
+    public void prefetch(Runnable callback) {
+        feed.prefetch(position, time -> {
+            prefetchedEnd = time;
+            callback.run();
+        });
+    }
+
+    @Override
     public boolean sendNext(Session session) {
+        while (sendStep(session)) {
+            if (position >= prefetchedEnd || !session.isWritable()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns false after the last message. */
+    private boolean sendStep(Session session) {
         if (isClosed.getAsBoolean()) {
             session.close();
             return false;
@@ -70,6 +90,7 @@ public final class FeedCursor implements BacklogSender.Cursor {
                 session.send(new FeedMessage.Damaged(damage.getFirst().to(), isLost.test(position))::write);
             } else {
                 // Another block serves the start of the step. The next step ends with it.
+                prefetchedEnd = position;
                 return true;
             }
             return false;

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.australis.core.AustralisException;
@@ -186,12 +187,25 @@ final class BlockFile {
         }
     }
 
-    /** Calls back when the block that contains {@code time} is in memory. It may be larger than what is fetched. */
-    void prefetchBlock(long time, Runnable callback) {
+    /**
+     * Calls back when the block that contains {@code time} is in memory, with those that begin within {@code extraBytes} of
+     * it. The callback gets their end, or {@code time} if the block is not indexed; it may then exceed what is fetched.
+     */
+    void prefetchBlocks(long time, int extraBytes, LongConsumer callback) {
         int index = findIndex(time);
-        long position = index < positions.size() ? positions.getLong(index) : scanPosition;
-        long length = index + 1 < positions.size() ? positions.getLong(index + 1) - position : MAX_PREFETCH_BYTES;
-        storage.prefetch(path, position, (int) Math.min(length, MAX_BYTES), callback);
+        if (index == positions.size()) {
+            storage.prefetch(path, scanPosition, MAX_PREFETCH_BYTES, () -> callback.accept(time));
+            return;
+        }
+        long position = positions.getLong(index);
+        int endIndex = index + 1;
+        while (endIndex < positions.size() && positions.getLong(endIndex) - position < extraBytes) {
+            endIndex++;
+        }
+        long length =
+                endIndex < positions.size() ? positions.getLong(endIndex) - position : extraBytes + MAX_PREFETCH_BYTES;
+        long end = blockEnds.getLong(endIndex - 1);
+        storage.prefetch(path, position, (int) Math.min(length, MAX_BYTES), () -> callback.accept(end));
     }
 
     /** Calls back when the blocks are durable, with whether the file was already closed and so can be sealed. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
@@ -170,18 +171,16 @@ final class BlockFiles {
         return cachedBlock;
     }
 
-    /** Calls back when {@link #verifyBlock} will not wait for the disk, unless the files are closed by then. */
-    void prefetchBlock(long time, Runnable callback) {
+    /** See {@link BlockFile#prefetchBlocks}. The files may be closed by the time of the callback. */
+    void prefetchBlocks(long time, int extraBytes, LongConsumer callback) {
         findFilesEndingAfter(time).stream()
                 .filter(file -> file.getFrom() <= time)
                 .findFirst()
-                .ifPresentOrElse(
-                        file -> file.prefetchBlock(time, () -> {
-                            if (!closed) {
-                                callback.run();
-                            }
-                        }),
-                        callback);
+                .ifPresentOrElse(file -> file.prefetchBlocks(time, extraBytes, callback), () -> callback.accept(time));
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     /** Reads the block that contains {@code time} past the cache, and returns its end or that of the damage. */

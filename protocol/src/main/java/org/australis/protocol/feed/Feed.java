@@ -3,6 +3,7 @@ package org.australis.protocol.feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
@@ -18,6 +19,7 @@ public final class Feed {
     private final Overlay overlay;
     private final FollowedView followedView = new FollowedView();
     private final int stepRowCount;
+    private final int prefetchBytes;
     private long liveFrontier;
     private long quotaBytes = Long.MAX_VALUE;
     private long evictedEnd = Timestamps.BEGINNING;
@@ -34,6 +36,7 @@ public final class Feed {
     /** Opens a feed whose stable prefix has been synced up to {@code syncedEnd}. What it lacks of that is damaged. */
     public Feed(Storage storage, String directory, long start, long syncedEnd, Capacities capacities) {
         stepRowCount = capacities.stepRowCount();
+        prefetchBytes = capacities.getPrefetchBytes();
         log = new SegmentLog(storage, directory + "/stable", start, syncedEnd, capacities.blockBytes());
         overlay = new Overlay(storage, directory + "/tentative", capacities.blockBytes());
         liveFrontier = log.getEnd();
@@ -189,6 +192,14 @@ public final class Feed {
             }
         }
         return segments;
+    }
+
+    /**
+     * Calls back, possibly at once, when the stable block at {@code from} and the blocks up to the callback's argument can
+     * be read without waiting for the disk. That holds only during the callback. The feed may be trimmed or closed by then.
+     */
+    public void prefetch(long from, LongConsumer callback) {
+        log.prefetch(from, prefetchBytes, callback);
     }
 
     /** Returns a time in {@code (from, limit]} up to which the feed holds one block, or about {@code maxRowCount} rows. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -85,6 +86,15 @@ final class SegmentLog {
         }
     }
 
+    /** See {@link Feed#prefetch}. */
+    void prefetch(long from, int byteCount, LongConsumer callback) {
+        if (from >= start && from < getTailStart()) {
+            files.prefetchBlocks(from, byteCount, callback);
+        } else {
+            callback.accept(from);
+        }
+    }
+
     /** Returns about the size of the segments that have been appended and not trimmed. */
     long countBytes() {
         return tailBytes + (start < getTailStart() ? files.countBytesFrom(start) : 0);
@@ -137,10 +147,10 @@ final class SegmentLog {
         if (!scrubbing) {
             return;
         }
-        files.prefetchBlock(scrubTime, () -> {
+        files.prefetchBlocks(scrubTime, 0, _ -> {
             scrubbing = false;
             // The block may have been trimmed meanwhile.
-            if (scrubTime < start || scrubTime >= getTailStart()) {
+            if (files.isClosed() || scrubTime < start || scrubTime >= getTailStart()) {
                 return;
             }
             try {

@@ -13,12 +13,15 @@ import org.australis.core.storage.RecordFile;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A file of consecutive entries. Its records are a header, the entries and, once it is sealed, an index of the entries,
  * a summary and a fixed-size trailer with the positions of those two. The index is in memory only while it is loaded.
  */
 public final class Chunk {
+    private static final Logger LOG = LoggerFactory.getLogger(Chunk.class);
     private static final FileFormat FORMAT = FileFormats.INGEST_LOG;
     /** The first byte of the index record. No entry begins with it. */
     private static final int INDEX_TAG = 0xFF;
@@ -35,6 +38,10 @@ public final class Chunk {
     private @Nullable ChunkSummary summary;
     private @Nullable AustralisException damage;
     private long indexPosition;
+    /** The position of the next record to verify, or 0 for the first. */
+    private long scrubPosition;
+    /** The size of that record, or 0 if it is unknown. */
+    private int scrubRecordBytes;
     /** Of the last computation. It is kept while the chunk is sealed. */
     private long streamSetBytes;
     /** Built on the first lookup, and kept while the chunk is loaded. */
@@ -260,10 +267,45 @@ public final class Chunk {
         streamIndex = null;
         sealedStreams = null;
         summary = null;
+        resetScrub();
     }
 
     public void sync(Runnable callback) {
         load().sync(callback);
+    }
+
+    /** Calls back when loading the index of the sealed chunk will not wait for the disk. */
+    void prefetchIndex(Runnable callback) {
+        if (isLoaded()) {
+            callback.run();
+        } else {
+            storage.prefetch(path, indexPosition, Integer.MAX_VALUE, callback);
+        }
+    }
+
+    /** Calls back when {@link #verifyNextRecords} will not wait for the disk. */
+    void prefetchUnverifiedRecords(int maxBytes, Runnable callback) {
+        storage.prefetch(path, scrubPosition, scrubRecordBytes + maxBytes, callback);
+    }
+
+    /**
+     * Verifies the next record of the sealed chunk and those within {@code maxBytes} after it, without loading the index.
+     *
+     * @return whether the pass has ended, at the end of the file or at an error
+     */
+    boolean verifyNextRecords(int maxBytes) {
+        try {
+            if (damage == null && !verifyRecordsBefore(scrubPosition + scrubRecordBytes + maxBytes)) {
+                return false;
+            }
+        } catch (AustralisException exception) {
+            LOG.error("The scrub has found damage: {}", exception.getMessage());
+            damage = exception;
+        } catch (UncheckedIOException exception) {
+            LOG.error("The scrub cannot read {}: {}", path, exception.getMessage());
+        }
+        resetScrub();
+        return true;
     }
 
     /** Closes the file and drops the index. A sealed chunk loads them again on demand. */
@@ -275,6 +317,30 @@ public final class Chunk {
             positions = new LongArrayList();
             streamIndex = null;
         }
+    }
+
+    /** Returns whether the end of the file has been reached. */
+    private boolean verifyRecordsBefore(long limit) {
+        RecordFile source = RecordFile.open(storage, path, FORMAT);
+        try {
+            scrubPosition = Math.max(scrubPosition, source.getFirstPosition());
+            while (scrubPosition < source.size() && scrubPosition + RecordFile.RECORD_OVERHEAD_BYTES <= limit) {
+                scrubRecordBytes = source.readRecordSize(scrubPosition);
+                if (scrubPosition + scrubRecordBytes > limit) {
+                    return false;
+                }
+                scrubPosition += RecordFile.RECORD_OVERHEAD_BYTES + source.read(scrubPosition).length;
+                scrubRecordBytes = 0;
+            }
+            return scrubPosition >= source.size();
+        } finally {
+            source.close();
+        }
+    }
+
+    private void resetScrub() {
+        scrubPosition = 0;
+        scrubRecordBytes = 0;
     }
 
     private RecordFile load() {
@@ -296,6 +362,9 @@ public final class Chunk {
             return source;
         } catch (AustralisException exception) {
             damage = exception;
+            unload();
+            throw exception;
+        } catch (UncheckedIOException exception) {
             unload();
             throw exception;
         }

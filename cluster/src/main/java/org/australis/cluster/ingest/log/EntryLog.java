@@ -1,15 +1,15 @@
 package org.australis.cluster.ingest.log;
 
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
@@ -17,8 +17,6 @@ import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SyncedRange;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Entries by index, in chunk files. The entries from {@link #getContiguousStart} on have no gap. Older ones may be
@@ -29,11 +27,8 @@ import org.slf4j.LoggerFactory;
  * entries before the range has moved, so a recovered log that ends before it has lost a file.
  */
 public final class EntryLog {
-    private static final Logger LOG = LoggerFactory.getLogger(EntryLog.class);
+
     private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
-    private static final int MAX_LOADED_CHUNK_COUNT = 16;
-    /** An entry's stream set has a bit for each stream before its last, so an index may take up to 32 MiB. */
-    private static final long MAX_LOADED_STREAM_SET_BYTES = 32 << 20;
 
     /** Receives segments. */
     public interface SegmentVisitor {
@@ -47,10 +42,11 @@ public final class EntryLog {
     private final GroupSync groupSync;
     private final @Nullable SyncedRange syncedRange;
     private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
-    private final LinkedHashSet<Chunk> loadedChunks = new LinkedHashSet<>();
+    private final LoadedChunks loadedChunks = new LoadedChunks();
     private Chunk activeChunk;
     private Chunk contiguousChunk;
     private long nextScrubIndex;
+    private boolean scrubbing;
 
     /**
      * Opens or creates a log. Call {@link #sync} and wait for it before appending.
@@ -171,6 +167,14 @@ public final class EntryLog {
         groupSync.setWrittenIndex(getLastIndex());
     }
 
+    /** Reads the entries of {@code range} once they are in memory. Fails with UNAVAILABLE if the log lacks them by then. */
+    public CompletableFuture<List<EncodedEntry>> readEntries(EntryRange range) {
+        CompletableFuture<EntryRange> prefetched = new CompletableFuture<>();
+        CompletableFuture<List<EncodedEntry>> entries = prefetched.thenApply(this::readPrefetchedEntries);
+        storage.prefetch(range.path(), range.position(), range.byteCount(), () -> prefetched.complete(range));
+        return entries;
+    }
+
     /** Calls back when all earlier changes are durable. A callback that is already waiting runs once. */
     public void sync(Runnable callback) {
         groupSync.request(callback);
@@ -212,28 +216,27 @@ public final class EntryLog {
         updateBounds();
     }
 
-    /** Verifies the next entries of one sealed chunk, until {@code maxBytes} are read. Successive calls cycle through all. */
-    public void scrubNextEntries(long maxBytes) {
-        long chunkStart = findChunkStart(nextScrubIndex);
-        Chunk chunk = Objects.requireNonNullElse(
-                        chunks.ceilingEntry(chunkStart == 0 ? nextScrubIndex : chunkStart), chunks.lastEntry())
+    /**
+     * Verifies about {@code maxBytes} of one sealed chunk once they are in memory. Successive calls cycle through all
+     * sealed chunks. A call does nothing while the previous one waits for the disk.
+     */
+    public void scrubNextRecords(int maxBytes) {
+        if (scrubbing) {
+            return;
+        }
+        Chunk chunk = Objects.requireNonNullElse(chunks.ceilingEntry(nextScrubIndex), chunks.lastEntry())
                 .getValue();
         if (chunk.equals(activeChunk)) {
             nextScrubIndex = 0;
             return;
         }
-        long index = Math.max(nextScrubIndex, chunk.getFirstIndex());
-        nextScrubIndex = chunk.getEndIndex();
-        if (chunk.getDamage() == null) {
-            try {
-                for (long readBytes = 0; index < chunk.getEndIndex() && readBytes < maxBytes; index++) {
-                    readBytes += readEntry(index).bytes().length;
-                }
-                nextScrubIndex = index;
-            } catch (AustralisException | UncheckedIOException exception) {
-                LOG.error("The scrub cannot read entry {} of {}: {}", index, chunk.getPath(), exception.getMessage());
+        scrubbing = true;
+        chunk.prefetchUnverifiedRecords(maxBytes, () -> {
+            scrubbing = false;
+            if (holdsSealedChunk(chunk)) {
+                nextScrubIndex = chunk.verifyNextRecords(maxBytes) ? chunk.getEndIndex() : chunk.getFirstIndex();
             }
-        }
+        });
     }
 
     /** Turns each chunk up to {@code maxIndex} in which a read has found damage into a gap, so that it is copied again. */
@@ -281,6 +284,21 @@ public final class EntryLog {
             }
         }
         return chunks.lastKey();
+    }
+
+    /** Loads the indexes of the last few chunks before {@code endIndex}, without waiting for the disk. */
+    public CompletableFuture<Void> prefetchIndexesBefore(long endIndex) {
+        return loadedChunks.prefetchIndexes(
+                chunks.headMap(endIndex, false).descendingMap().values().stream(), this::holdsSealedChunk);
+    }
+
+    /** Loads the indexes of the first few chunks with rows in {@code [from, to)}, without waiting for the disk. */
+    public CompletableFuture<Void> prefetchIndexes(long from, long to) {
+        return loadedChunks.prefetchIndexes(
+                listChunksFrom(from).reversed().stream()
+                        .filter(chunk ->
+                                chunk.getSummary() != null && chunk.getSummary().mayHaveRowsIn(from, to)),
+                this::holdsSealedChunk);
     }
 
     /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */
@@ -333,15 +351,12 @@ public final class EntryLog {
     /** Returns a time by which {@code rowCount} rows at or after {@code from} have passed, or END, without any I/O. */
     public long findRowCountBound(long from, long rowCount) {
         List<ChunkSummary> summaries = new ArrayList<>();
-        for (Chunk chunk : chunks.descendingMap().values()) {
+        for (Chunk chunk : listChunksFrom(from)) {
             ChunkSummary summary = chunk.getSummary();
             if (summary != null
                     && summary.rowCount() > 0
                     && summary.rowSpans().getFirst().from() >= from) {
                 summaries.add(summary);
-            }
-            if (chunk.getPriorRowsEnd() <= from) {
-                break;
             }
         }
         long passedCount = 0;
@@ -360,6 +375,34 @@ public final class EntryLog {
     public void close() {
         groupSync.close();
         chunks.values().forEach(Chunk::unload);
+    }
+
+    private List<EncodedEntry> readPrefetchedEntries(EntryRange range) {
+        if (groupSync.isClosed()
+                || findChunkStart(range.firstIndex()) == 0
+                || findChunkStart(range.endIndex() - 1) == 0) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the log no longer has " + range);
+        }
+        return LongStream.range(range.firstIndex(), range.endIndex())
+                .mapToObj(this::readEntry)
+                .toList();
+    }
+
+    /** Returns the chunks that may have rows at or after {@code time}, newest first. */
+    private List<Chunk> listChunksFrom(long time) {
+        List<Chunk> result = new ArrayList<>();
+        for (Chunk chunk : chunks.descendingMap().values()) {
+            result.add(chunk);
+            if (chunk.getPriorRowsEnd() <= time) {
+                break;
+            }
+        }
+        return result;
+    }
+
+    /** A chunk may have been trimmed, truncated or closed during a prefetch. */
+    private boolean holdsSealedChunk(Chunk chunk) {
+        return !groupSync.isClosed() && chunk.equals(chunks.get(chunk.getFirstIndex())) && chunk.getSummary() != null;
     }
 
     private void addRecoveredChunk(Chunk chunk) {
@@ -434,17 +477,7 @@ public final class EntryLog {
         Chunk chunk = Objects.requireNonNull(chunks.floorEntry(index), "the log lacks the index")
                 .getValue();
         if (chunk.getSummary() != null) {
-            boolean wasLoaded = loadedChunks.contains(chunk);
-            loadedChunks.addLast(chunk);
-            while (!wasLoaded
-                    && (loadedChunks.size() > MAX_LOADED_CHUNK_COUNT
-                            || loadedChunks.stream()
-                                            .limit(loadedChunks.size() - 1L)
-                                            .mapToLong(Chunk::computeStreamSetBytes)
-                                            .sum()
-                                    > MAX_LOADED_STREAM_SET_BYTES)) {
-                loadedChunks.removeFirst().unload();
-            }
+            loadedChunks.recordUse(chunk);
         }
         return chunk;
     }

@@ -1,15 +1,22 @@
 package org.australis.cluster.ingest.replication;
 
 import org.australis.cluster.ingest.log.EntryLog;
+import org.australis.cluster.ingest.log.EntryRange;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.PartitionId;
+import org.australis.core.io.Capacities;
 import org.australis.core.wire.WireReader;
+import org.australis.protocol.admin.Futures;
 import org.australis.protocol.session.Session;
 import org.australis.protocol.session.SessionHandler;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Handles a session that another holder has opened: it routes messages to the local copy, and serves history. */
 public final class PeerAcceptor implements SessionHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerAcceptor.class);
+
     /** The copies of a node. */
     public interface Directory {
         /** Takes note of an entry, which may create or delete a copy, and returns the latest entry that is known. */
@@ -20,12 +27,15 @@ public final class PeerAcceptor implements SessionHandler {
     }
 
     private final Directory directory;
+    private final int historyReadBytes;
     private @Nullable PartitionId id;
     private @Nullable Member sessionMember;
     private long nextHistoryIndex;
     private long endHistoryIndex;
+    private boolean isReadingHistory;
 
-    public PeerAcceptor(Directory directory) {
+    public PeerAcceptor(Directory directory, Capacities capacities) {
+        historyReadBytes = capacities.getPrefetchBytes();
         this.directory = directory;
     }
 
@@ -54,14 +64,33 @@ public final class PeerAcceptor implements SessionHandler {
 
     @Override
     public void onWritable(Session session) {
-        Member member = findMember();
-        while (nextHistoryIndex < endHistoryIndex && session.isWritable()) {
-            if (member == null || member.getStore().getLog().findChunkStart(nextHistoryIndex) == 0) {
-                session.close();
-                return;
-            }
-            session.send(new PeerMessage.HistoryEntry(member.getStore().getLog().readEntry(nextHistoryIndex++))::write);
+        if (isReadingHistory || nextHistoryIndex >= endHistoryIndex || !session.isWritable()) {
+            return;
         }
+        Member member = findMember();
+        if (member == null || member.getStore().getLog().findChunkStart(nextHistoryIndex) == 0) {
+            session.close();
+            return;
+        }
+        EntryLog log = member.getStore().getLog();
+        EntryRange range = log.findRange(nextHistoryIndex, endHistoryIndex, historyReadBytes);
+        nextHistoryIndex = range.endIndex();
+        isReadingHistory = true;
+        log.readEntries(range)
+                .thenAccept(entries -> {
+                    isReadingHistory = false;
+                    entries.forEach(entry -> session.send(new PeerMessage.HistoryEntry(entry)::write));
+                    onWritable(session);
+                })
+                .exceptionally(error -> {
+                    LOG.warn(
+                            "Cannot send the history of {}: {}",
+                            id,
+                            Futures.unwrapError(error).getMessage());
+                    session.close();
+                    return null;
+                })
+                .isDone();
     }
 
     private void startHistory(Session session, @Nullable Member member, PeerMessage.FetchHistory request) {

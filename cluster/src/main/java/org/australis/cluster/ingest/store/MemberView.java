@@ -6,11 +6,11 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.StreamState;
-import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.state.Coverage;
@@ -26,6 +26,7 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.Futures;
 
 /** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
 public final class MemberView implements PartitionView {
@@ -114,14 +115,21 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public Supplier<Batch> readBacklog(long from, long to) {
+    public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to) {
         requireRetained(from, to);
+        return Futures.collectAll(store.findCommittedRanges(from, to).stream()
+                        .map(store.getLog()::readEntries)
+                        .toList())
+                .thenApply(ranges -> () -> Batch.concatenate(ranges.stream()
+                        .flatMap(List::stream)
+                        .map(entry -> entry.decodeRows().slice(from, to))
+                        .toList()));
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetchIndexes(long from, long to, int rowCount) {
         EntryLog log = store.getLog();
-        List<EncodedEntry> entries = new ArrayList<>();
-        log.visitSegments(log.getContiguousStart(), from, to, (index, _) -> entries.add(log.readEntry(index)));
-        return () -> Batch.concatenate(entries.reversed().stream()
-                .map(entry -> entry.decodeRows().slice(from, to))
-                .toList());
+        return log.prefetchIndexes(from, Math.min(to, log.findRowCountBound(from, rowCount)));
     }
 
     private void requireRetained(long from, long to) {

@@ -4,10 +4,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.ingest.log.EncodedEntry;
 import org.australis.cluster.ingest.log.EntryLog;
+import org.australis.cluster.ingest.log.EntryRange;
 import org.australis.cluster.ingest.log.LogEntry;
 import org.australis.cluster.ingest.log.UnrepairedFiles;
 import org.australis.cluster.ingest.state.PartitionState;
@@ -20,6 +22,8 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.SnapshotFile;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +52,8 @@ public final class PartitionStore {
     private @Nullable StreamColumns columns;
     private long checkpointIndex;
     private int pendingFlushCount;
+    private @Nullable CompletableFuture<Void> trimPrefetch;
+    private long prefetchedEndIndex;
 
     /** Opens or creates the copy in {@code directory}. Call {@link #flush} and wait for it before appending. */
     public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
@@ -236,8 +242,17 @@ public final class PartitionStore {
 
     /** Writes a checkpoint if there is progress, and deletes the oldest rows before {@code time} that one covers. */
     public void checkpointAndTrim(long time) {
-        trimmedDigests.storeDigests(log.findTrimEndIndex(checkpointIndex, time));
-        log.trim(checkpointIndex, time);
+        if (trimPrefetch == null) {
+            prefetchedEndIndex = log.findTrimEndIndex(checkpointIndex, time);
+            trimPrefetch = log.prefetchIndexesBefore(prefetchedEndIndex);
+        }
+        // The digests come from the indexes of the chunks, so a chunk stays until its index has been read.
+        if (trimPrefetch.isDone()) {
+            trimPrefetch = null;
+            long maxIndex = Math.min(checkpointIndex, prefetchedEndIndex - 1);
+            trimmedDigests.storeDigests(log.findTrimEndIndex(maxIndex, time));
+            log.trim(maxIndex, time);
+        }
         if (committed.getLastIndex() > checkpointIndex) {
             writeCheckpoint(() -> {});
         }
@@ -290,6 +305,26 @@ public final class PartitionStore {
                 .findOffers(from, to)
                 .forEach(offer -> batches.add(offer.rows().slice(from, to)));
         return Batch.concatenate(batches.reversed());
+    }
+
+    /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges. */
+    List<EntryRange> findCommittedRanges(long from, long to) {
+        SpanSet indexes = new SpanSet();
+        log.visitSegments(log.getContiguousStart(), from, to, (index, _) -> {
+            if (index <= committed.getLastIndex()) {
+                indexes.add(index, index + 1);
+            }
+            return true;
+        });
+        List<EntryRange> ranges = new ArrayList<>();
+        for (Span run : indexes.toList()) {
+            for (long index = run.from();
+                    index < run.to();
+                    index = ranges.getLast().endIndex()) {
+                ranges.add(log.findRange(index, run.to(), Integer.MAX_VALUE));
+            }
+        }
+        return ranges;
     }
 
     long findStepEnd(long from, long limit, int maxRowCount) {
