@@ -37,6 +37,7 @@ final class InputChannel implements InputProgress {
         this.producerStart = producerStart;
         this.feed = feed;
         this.receiver = receiver;
+        receiver.enableDeferredExtension();
         this.producerSupplier = producerSupplier;
         this.replicaSupplier = replicaSupplier;
     }

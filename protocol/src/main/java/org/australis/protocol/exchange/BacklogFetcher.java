@@ -216,7 +216,7 @@ final class BacklogFetcher implements SessionHandler {
         request = null;
         if (isTentativeFetch) {
             verifiedSpans.add(finished.from(), finished.to());
-        } else if (feed.getStableFrontier() < finished.to()) {
+        } else if (feed.getStableFrontier() < finished.to() && !receiver.hasPendingConfirmations()) {
             upstream.recordFailedFetch(Timestamps.BEGINNING, false);
         }
         receiver.acceptProgress(false);

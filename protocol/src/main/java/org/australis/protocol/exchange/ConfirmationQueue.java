@@ -1,31 +1,29 @@
 package org.australis.protocol.exchange;
 
 import java.util.ArrayDeque;
-import java.util.function.Consumer;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.feed.FeedMessage;
 
 /**
  * Applies the confirmations of one feed in slices, behind more urgent computations. Each one reads and hashes rows, and after
- * a long stall of the commits, one frame can hold minutes of them.
+ * a long stall of the commits, one frame can hold minutes of them. Moving early stable segments to the stable prefix counts as one.
  */
 final class ConfirmationQueue {
     private static final long SLICE_NANOS = Timestamps.MILLISECOND;
 
     private final Environment environment;
-    private final Consumer<FeedMessage.Confirm> handler;
+
     private final Runnable emptyListener;
-    private final ArrayDeque<FeedMessage.Confirm> confirmations = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> confirmations = new ArrayDeque<>();
     private boolean isScheduled;
 
-    ConfirmationQueue(Environment environment, Consumer<FeedMessage.Confirm> handler, Runnable emptyListener) {
+    ConfirmationQueue(Environment environment, Runnable emptyListener) {
         this.environment = environment;
-        this.handler = handler;
+
         this.emptyListener = emptyListener;
     }
 
-    void add(FeedMessage.Confirm confirmation) {
+    void add(Runnable confirmation) {
         confirmations.add(confirmation);
         scheduleSlice();
     }
@@ -49,7 +47,7 @@ final class ConfirmationQueue {
         isScheduled = false;
         long endNanos = environment.clock().monotonicNanos() + SLICE_NANOS;
         while (!confirmations.isEmpty()) {
-            handler.accept(confirmations.remove());
+            confirmations.remove().run();
             if (confirmations.isEmpty()) {
                 emptyListener.run();
             } else if (environment.clock().monotonicNanos() >= endNanos) {

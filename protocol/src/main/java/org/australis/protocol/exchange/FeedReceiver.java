@@ -74,6 +74,7 @@ public final class FeedReceiver {
     private Span acceptedSpan = new Span(Timestamps.BEGINNING, Timestamps.END);
     private long spanEnd = Timestamps.END;
 
+    private boolean isExtensionScheduled;
     private @Nullable SegmentMerger merger;
     private boolean closed;
 
@@ -85,8 +86,12 @@ public final class FeedReceiver {
         this.listener = listener;
         selector = new ReplicaSelector(this, endpoint, feed, mode);
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
-        confirmations =
-                new ConfirmationQueue(endpoint.environment(), this::applyConfirmation, () -> acceptProgress(false));
+        confirmations = new ConfirmationQueue(endpoint.environment(), () -> acceptProgress(false));
+    }
+
+    /** Extends the feed's stable prefix over early segments in short tasks. The feed must not outlive this receiver. */
+    public void enableDeferredExtension() {
+        feed.setDeferralListener(this::scheduleExtension);
     }
 
     /** Stores segments through {@code newMerger} instead of {@link Feed#accept}. */
@@ -255,7 +260,7 @@ public final class FeedReceiver {
     }
 
     void acceptConfirmation(FeedMessage.Confirm confirmation) {
-        confirmations.add(confirmation);
+        confirmations.add(() -> applyConfirmation(confirmation));
     }
 
     /** Returns whether spans that the replicas have announced as stable may need no fetch. */
@@ -269,6 +274,24 @@ public final class FeedReceiver {
                 && span.to() <= acceptedSpan.to()
                 && span.to() > feed.getStableFrontier()
                 && Boolean.TRUE.equals(tryUpdateFeed(() -> feed.confirm(span, confirmation.digest())))) {
+            listener.onConfirmation();
+        }
+    }
+
+    private void scheduleExtension() {
+        if (!isExtensionScheduled && !closed) {
+            isExtensionScheduled = true;
+            confirmations.add(this::extendStablePrefix);
+        }
+    }
+
+    private void extendStablePrefix() {
+        isExtensionScheduled = false;
+        if (tryUpdateFeed(() -> {
+                    feed.extendStablePrefix();
+                    return true;
+                })
+                != null) {
             listener.onConfirmation();
         }
     }

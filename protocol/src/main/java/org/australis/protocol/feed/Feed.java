@@ -9,12 +9,16 @@ import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is known of one fragment's output: a contiguous stable prefix and, beyond it, tentative segments and stable ones
  * that arrived early. The producer and each consumer hold one. Memory does not grow with the rows held.
  */
 public final class Feed {
+    /** A spilled segment has about the size of a block, and moving it takes a read and a write. */
+    private static final int MAX_MOVED_SEGMENT_COUNT = 16;
+
     private final SegmentLog log;
     private final Overlay overlay;
     private final FollowedView followedView = new FollowedView();
@@ -23,6 +27,7 @@ public final class Feed {
     private long liveFrontier;
     private long quotaBytes = Long.MAX_VALUE;
     private long evictedEnd = Timestamps.BEGINNING;
+    private @Nullable Runnable deferralListener;
 
     public Feed(Storage storage, String directory, long start) {
         this(storage, directory, start, Capacities.DEFAULT);
@@ -246,6 +251,28 @@ public final class Feed {
         extendStablePrefix();
     }
 
+    /**
+     * Bounds the early stable segments that one call moves to the stable prefix. Where some remain, the feed calls
+     * {@code listener}, which must arrange a later call of {@link #extendStablePrefix}.
+     */
+    public void setDeferralListener(Runnable listener) {
+        deferralListener = listener;
+    }
+
+    /** Moves the stable segments that follow the stable prefix to it, as far as the quota allows. */
+    public void extendStablePrefix() {
+        int movedCount = 0;
+        for (Segment next = overlay.findStartingAt(log.getEnd());
+                next != null && next.isStable() && !isStablePrefixFull();
+                next = overlay.findStartingAt(log.getEnd())) {
+            if (deferralListener != null && movedCount++ == MAX_MOVED_SEGMENT_COUNT) {
+                deferralListener.run();
+                return;
+            }
+            appendStable(next.loadIntoMemory());
+        }
+    }
+
     /** Continues at {@code time} if the stable prefix ends before it. The owner needs nothing earlier any more. */
     public void skipTo(long time) {
         if (time > log.getEnd()) {
@@ -343,14 +370,6 @@ public final class Feed {
         overlay.removeBefore(log.getEnd());
         liveFrontier = Math.max(liveFrontier, log.getEnd());
         extendStablePrefix();
-    }
-
-    private void extendStablePrefix() {
-        for (Segment next = overlay.findStartingAt(log.getEnd());
-                next != null && next.isStable() && !isStablePrefixFull();
-                next = overlay.findStartingAt(log.getEnd())) {
-            appendStable(next.loadIntoMemory());
-        }
     }
 
     private void appendStable(Segment segment) {

@@ -2,8 +2,10 @@ package org.australis.protocol.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.RowHash;
@@ -38,6 +40,20 @@ class FeedConfirmationTest {
         feed.accept(Segment.create(4, 9, createRows(5, 8), List.of()), false);
         assertThat(confirm(0, 6, 1, 5)).isTrue();
         assertThat(readStableTimes()).containsExactly(1, 5, 8);
+    }
+
+    @Test
+    void earlyStableSegmentsMoveInBoundedCalls() {
+        List<Long> deferredFrontiers = new ArrayList<>();
+        feed.setDeferralListener(() -> deferredFrontiers.add(feed.getStableFrontier()));
+        for (long time = 40; time >= 0; time--) {
+            feed.accept(Segment.create(time, time + 1, createRows(time), List.of()), false);
+        }
+        feed.extendStablePrefix();
+        feed.extendStablePrefix();
+        assertThat(deferredFrontiers).containsExactly(17L, 33L);
+        assertThat(readStableTimes())
+                .containsExactly(LongStream.rangeClosed(0, 40).toArray());
     }
 
     @Test
