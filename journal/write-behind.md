@@ -28,8 +28,8 @@ The scrub reads old blocks once a second, so it alone would have blocked each lo
 `Storage.prefetch`. The first 64 bytes of each file stay in memory, since each open and sync reads the header.
 
 The writer wakes for a sync, a rename or a full page, and otherwise every 100 ms, which is also the age of the free-space figure.
-The 256 MiB are what other processes may write in that time, and equal the level at which ingest calls a disk low. The queue's limit,
-a quarter of the heap size, holds 30 s of 17 MB/s with a heap of 2 GiB, but of only 2 MB/s with 256 MiB.
+The 256 MiB are what other processes may write in that time, and equal the level at which ingest calls a disk low. The queue's first limit,
+a quarter of the heap size, held 30 s of 17 MB/s with a heap of 2 GiB, but of only 2 MB/s with 256 MiB.
 
 ## Result
 
@@ -43,9 +43,40 @@ an overloaded machine. The first row is from [overload-scenarios](overload-scena
 
 The cost in CPU and commit latency, two more thread switches per sync, has not been measured.
 
+## At the benchmark's rate
+
+With 33,000 rows/s per region and a heap of 256 MiB, the result above did not hold: on 300 nodes, the members' loops blocked within seconds.
+The runs below are `bench skywatch --scenario disk-stall --regions 4 --nodes-per-region 3 --rate 100000` on 8 cores, with a log line for each
+read that missed the memory. The healthy cluster had none.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The ingest scrub read entries every 2 s | In the code; fixed before the first run | It prefetches, and walks the records by position, so it no longer evicts loaded indexes. |
+| A fetch of tentative output recomputed a scan from before the stall | Three members blocked 9 s into the stall, for the other 21 s | `readBacklog` returns a future. The indexes of old chunks are prefetched first. |
+| The queue was full | It grew by 2 to 4.5 MB/s, and reached its 58 MiB after 15 s | The limit for this heap is 233 MiB. The fullest queue then held 119 MiB. |
+| Fetches of stable output, history copies, and the digests of trimmed chunks | In the code | They prefetch; transfers take four blocks at a time. |
+| Each sync discarded its file's prefetches, since it overwrites the marker | Four blocking reads in prefetch callbacks | Reads take the head from memory, so a change of it discards nothing. |
+
+| | Tentative output during the stall | Correction |
+|---|---|---|
+| With the scrub's change only | Ends after 15 to 20 s | 76 s, after the load had stopped |
+| With the first three | No late row; 21 in the 3 s after it | 8.5 s |
+
+A wrong guess: forks and reads of offers were suspected, but they read only what is still in memory.
+
+An operation now counts as 1 KiB, so a full queue of tiny writes takes at most a quarter of its limit on the heap. Nodes may allocate twice their heap size
+outside it, because the JVM's default would leave nothing for the network's buffers.
+
+Not built: dropping spooled input, and refusing ingest entries, when the queue fills. Dropped input must be recomputed afterwards, which costs more than the
+memory, and a refused entry goes to the offers, which are on disk too. They are needed for a stall of over a minute at this rate.
+
+The overload simulation found tasks of 17 to 21 ms with 1,700 to 2,000 file calls (seeds 41 and 50). When a fetch closed a gap or a trim freed the quota, one task moved
+all early stable segments from the overlay to the log. A stage's input now moves 16 per call, and continues among the confirmations.
+
 ## What still blocks
 
-- A read of data that has left the cache: a replay, a backfill, a history copy, a recovery, or a subscriber that starts in the past.
+- A read of data that has left the cache, in a recovery, the warm-up of a scan that starts, or a stage's redo or confirmation. So does a fetch of spilled tentative output.
+- The index of a sealed output file after a restart, beyond its first MiB.
 - A write while the queue is full or the disk nearly so.
 - Class loading, the log output, the boot memory in tmpfs, and the lookup of the node's own name at its start. Clients keep the synchronous storage.
 
@@ -55,6 +86,8 @@ The cost in CPU and commit latency, two more thread switches per sync, has not b
 fills the disk. It found one difference: `FileStorage` throws when it deletes a path below a file. `WriteBehindKillTest` kills a process
 after an acknowledgement. Neither can run against the first release, which lacks the class. By hand, clusters of one and of three nodes
 were killed four times right after an HTTP acknowledgement, and kept all 24,800 and 27,400 rows.
+
+`StalledDiskTest` evicts the simulated disks' bytes from memory, and fails at any read of them outside a prefetch.
 
 ## Host names
 
