@@ -23,6 +23,7 @@ before the change. Also, `Messenger.isResponsive` had a timeout of its own, 1.5 
   advances by at most two ticks per tick, which fixes the third: after a common pause the observer can poll before the peer has sent anything, so subtracting the
   read lag alone is not enough. An observer whose every turn takes 500 ms detects a failure five times later. That is intended.
 - **A frame says whether its sender is behind in reading.** Its acknowledgements are then late for a known reason, and the peer connects no further path.
+- **`NodeProbe` asks the detector** when a ping is late, so the replicas of a busy node are not replaced (`NodeProbeTest`).
 - **One record, `Timeouts`,** has four values. `LinkTimeouts` derives the session layer's durations from them. That layer had 25 constants.
 
 ## A wrong guess

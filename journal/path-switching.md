@@ -46,3 +46,8 @@ tunnel was held back. `RelayTest` expected a second session after each switch, a
 ## Limits
 
 A path has one relay. With more than five regions, the three standby regions may all fail while another works; the search then takes seconds.
+Unacknowledged frames stay on the heap, up to the credit of 4 MiB per link, and no budget covers their sum. The idle tunnels of 300 nodes, about 1,700, have not been measured.
+
+One run of `bench faults --seed 7 --nodes-per-region 2 --rate 2000 --faults PARTIAL_SPLIT,ONE_WAY_SPLIT,PAUSE,SPLIT --duration 100s` on a busy machine
+had one late row in 343,545, and none in its two partial splits. A one-way split cut a region's outgoing traffic, so its links kept delivering until the
+session timeout. For the last 300 ms before that, the subscriber got only the remote replica's version of a two-stage join, which lacked the region's own sites.

@@ -45,7 +45,7 @@ public final class NodeProbe {
         Set<String> unreachableNodes = new TreeSet<>();
         return Futures.collectAll(nodeNames.stream()
                         .map(node ->
-                                sendPing(node).handle((response, error) -> error != null && unreachableNodes.add(node)))
+                                probeNode(node).thenApply(isReachable -> !isReachable && unreachableNodes.add(node)))
                         .toList())
                 .thenApply(results -> unreachableNodes);
     }
@@ -54,9 +54,16 @@ public final class NodeProbe {
     CompletableFuture<Boolean> isAnyReachable(List<String> nodeNames) {
         return nodeNames.isEmpty()
                 ? CompletableFuture.completedFuture(false)
-                : sendPing(nodeNames.getFirst())
-                        .thenApply(_ -> true)
-                        .exceptionallyCompose(_ -> isAnyReachable(nodeNames.subList(1, nodeNames.size())));
+                : probeNode(nodeNames.getFirst())
+                        .thenCompose(isReachable -> isReachable
+                                ? CompletableFuture.completedFuture(true)
+                                : isAnyReachable(nodeNames.subList(1, nodeNames.size())));
+    }
+
+    /** The ping opens a link. If its answer is late, the failure detector decides. */
+    private CompletableFuture<Boolean> probeNode(String node) {
+        return sendPing(node)
+                .handle((_, error) -> error == null || endpoint.messenger().isResponsive(node));
     }
 
     CompletableFuture<AdminMethods.PingResponse> sendPing(String node) {
