@@ -230,6 +230,7 @@ final class StageInputs implements FragmentInput {
             if (channel.getStableFrontier() > previousFrontier) {
                 union.scheduleRefresh();
             }
+            channel.getReceiver().resumeFetch();
         }
     }
 

@@ -353,6 +353,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     @Override
     public boolean confirm(Span span, long[] digests) {
+        Objects.requireNonNull(inputs).trim(Objects.requireNonNull(fragment).getOldestCursor());
         return output.confirmSpan(span, digests);
     }
 

@@ -191,6 +191,13 @@ public final class FeedReceiver {
         fetcher.setPostponed(isPostponed);
     }
 
+    /** Starts a fetch that has waited for space in the feed. */
+    public void resumeFetch() {
+        if (!closed) {
+            fetcher.fetchStable(selector.getActiveUpstreams());
+        }
+    }
+
     /** Notes that the consumer's stable lane advances, so that it needs no tentative history. */
     public void recordConsumerProgress() {
         fetcher.recordConsumerProgress();
