@@ -25,7 +25,6 @@ import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.protocol.exchange.FeedReceiver;
 import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -153,22 +152,22 @@ final class DeployedQuery {
     }
 
     /**
-     * Returns the ingest members from which a chain reads a scan, home members first. Consecutive chains prefer different
-     * ones, so their digests compare two executions of the scan.
+     * Returns the ingest members from which a chain reads a scan, home members first. All chains of a query prefer the
+     * same one, which then scans once for all of them.
      */
-    List<String> listScanMembers(ClusterConfig config, int scan, String region, int chain) {
+    List<String> listScanMembers(ClusterConfig config, int scan, String region) {
         PartitionEntry partition = catalog.getSnapshot()
                 .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
         if (partition == null) {
             return List.of();
         }
-        return ScanMembers.listByPreference(config, partition, entry.id() + chain);
+        return ScanMembers.listByPreference(config, partition, entry.id());
     }
 
     /** Returns whether {@code node} runs a scan when nothing has failed. */
     boolean prefersScanMember(ClusterConfig config, int scan, String region, String node) {
-        int index = listScanMembers(config, scan, region, 0).indexOf(node);
-        return index >= 0 && (index < FeedReceiver.RUNNING_REPLICA_COUNT || !allowsFailover());
+        int index = listScanMembers(config, scan, region).indexOf(node);
+        return index == 0 || (index > 0 && !allowsFailover());
     }
 
     /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */

@@ -321,11 +321,7 @@ final class StageInputs implements FragmentInput {
                         List.copyOf(getSitesByRegion(scan).getOrDefault(region, Set.of())),
                         "",
                         start),
-                () -> query.listScanMembers(
-                        endpoint.config(),
-                        scan,
-                        region,
-                        query.getReplicas(id.stage(), id.partition()).indexOf(endpoint.name()))));
+                () -> query.listScanMembers(endpoint.config(), scan, region)));
     }
 
     /** A site can join a region without a fence, and so without new channels. */

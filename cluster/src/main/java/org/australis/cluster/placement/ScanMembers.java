@@ -10,14 +10,14 @@ import org.australis.core.config.ClusterConfig;
 public final class ScanMembers {
     private ScanMembers() {}
 
-    /** Returns the home members, rotated by {@code rotation} so that they share the consumers, and then the remote ones. */
-    public static List<String> listByPreference(ClusterConfig config, PartitionEntry partition, long rotation) {
+    /** Returns the home members, rotated by {@code queryId} so that they share the scans, and then the remote ones. */
+    public static List<String> listByPreference(ClusterConfig config, PartitionEntry partition, long queryId) {
         List<String> homeNodes = config.listNodeNames(partition.id().region());
         List<String> members = new ArrayList<>(partition.members().stream()
                 .filter(homeNodes::contains)
                 .sorted()
                 .toList());
-        Collections.rotate(members, Math.floorMod(rotation, Math.max(1, members.size())));
+        Collections.rotate(members, Math.floorMod(queryId, Math.max(1, members.size())));
         partition.members().stream()
                 .filter(member -> !homeNodes.contains(member))
                 .forEach(members::add);

@@ -25,9 +25,6 @@ public final class FeedReceiver {
     /** Three heartbeat intervals and some jitter. */
     static final long HEDGE_SILENCE_NANOS = 350 * Timestamps.MILLISECOND;
 
-    /** This many of a producer's replicas run whether or not one has failed. */
-    public static final int RUNNING_REPLICA_COUNT = 2;
-
     static final long LONG_OUTAGE_NANOS = 2 * Timestamps.SECOND;
     /** How long a tentative segment waits for the better version that another replica is likely to send. */
     private static final long WORSE_SEGMENT_DELAY_NANOS = 300 * Timestamps.MILLISECOND;

@@ -10,19 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a consumer's sessions to the replicas of one producer, and decides which of them send segments. The others are on
- * standby, and report only their condition. The first two replicas always run, so a switch between them starts nothing.
+ * standby, and report only their condition. A session to a scan starts it. See journal/scan-replicas.md.
  *
  * <table>
- * <caption>Under {@link FeedReceiver.Mode#FIRST_HEALTHY}</caption>
+ * <caption>Under {@link FeedReceiver.Mode#FIRST_HEALTHY}, beginning with a session to the first replica</caption>
  * <tr><th>Event<th>Action
- * <tr><td>The active replica is unreachable, stalled, or lacks more input than another<td>The other becomes active.
- * <tr><td>It is busy or on a slow link, and another is not<td>The same
- * <tr><td>The newly active replica has delivered a segment<td>The previous one goes on standby.
+ * <tr><td>Every replica with a session is unreachable or stalled<td>A session to the next opens.
+ * <tr><td>The active replica begins to lack input, or its link is slow<td>The others are on standby for a comparison.
+ * <tr><td>Another replica lacks less input, has a faster link, or alone is not busy<td>It becomes active.
  * <tr><td>An earlier replica has been healthy for the session timeout<td>It becomes active.
- * <tr><td>Neither of the first two has all input<td>Sessions to the rest open, which starts them.
+ * <tr><td>The newly active replica has delivered a segment<td>Earlier ones go on standby, and later sessions close.
  * </table>
  *
- * <p>Invariant: no session opens because a replica is late.
+ * <p>Invariant: no session opens because a replica is busy.
  */
 final class ReplicaSelector {
     private final FeedReceiver receiver;
@@ -33,6 +33,8 @@ final class ReplicaSelector {
     private List<String> replicaNames = List.of();
     private List<Upstream> upstreams = List.of();
     private List<Upstream> activeUpstreams = List.of();
+    private int previousAbsentWeight;
+    private long comparisonEndNanos = Long.MIN_VALUE;
 
     ReplicaSelector(FeedReceiver receiver, Endpoint endpoint, Feed feed, FeedReceiver.Mode mode) {
         this.receiver = receiver;
@@ -62,7 +64,7 @@ final class ReplicaSelector {
     /** A replica that delivers is kept until one before it in the new order has taken over. */
     void setReplicas(List<String> nodeNames) {
         replicaNames = nodeNames;
-        int count = mode == FeedReceiver.Mode.ALL_REPLICAS ? nodeNames.size() : FeedReceiver.RUNNING_REPLICA_COUNT;
+        int count = mode == FeedReceiver.Mode.ALL_REPLICAS ? nodeNames.size() : 1;
         for (Upstream upstream : upstreams) {
             count = Math.max(count, nodeNames.indexOf(upstream.getNodeName()) + 1);
         }
@@ -88,11 +90,7 @@ final class ReplicaSelector {
             for (Upstream upstream : activeUpstreams) {
                 setActive(upstream, upstream.equals(best));
             }
-            connectToFirst(
-                    best.getAbsentWeight() > 0
-                            ? replicaNames.size()
-                            : Math.max(FeedReceiver.RUNNING_REPLICA_COUNT, upstreams.indexOf(best) + 1),
-                    false);
+            connectToFirst(needsComparison(best) ? replicaNames.size() : upstreams.indexOf(best) + 1, false);
         }
     }
 
@@ -100,12 +98,26 @@ final class ReplicaSelector {
         connectToFirst(0, false);
     }
 
+    /** Input that one ingest member lacks may reach another. Overload also leaves gaps, but at all of them. */
+    private boolean needsComparison(Upstream best) {
+        long now = endpoint.monotonicNanos();
+        if (best.isLinkSlow()
+                || (best.getAbsentWeight() > previousAbsentWeight
+                        && !best.wasBusyWithin(timeouts.sessionTimeoutNanos()))) {
+            comparisonEndNanos = now + timeouts.sessionTimeoutNanos() / 2;
+        }
+        previousAbsentWeight = best.getAbsentWeight();
+        return now < comparisonEndNanos;
+    }
+
     /** After healing, all replicas return at once, so only the first may then send its history. */
     private void awaitAnyReplica() {
         if (!isComplete()
                 && !upstreams.getFirst().isConnecting()
                 && !upstreams.getLast().isConnecting()) {
-            connectToFirst(replicaNames.size(), true);
+            // If the next replica is not known to be alive, its whole region may have failed.
+            boolean isNextAlive = endpoint.messenger().isResponsive(replicaNames.get(upstreams.size()));
+            connectToFirst(isNextAlive ? upstreams.size() + 1 : replicaNames.size(), true);
         }
         for (Upstream upstream : upstreams) {
             setActive(

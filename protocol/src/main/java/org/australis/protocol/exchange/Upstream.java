@@ -128,6 +128,11 @@ final class Upstream implements SessionHandler {
         return session.getFrameAgeNanos();
     }
 
+    boolean isLinkSlow() {
+        return getReportAgeNanos() - session.getRoundTripNanos()
+                > endpoint.timeouts().failureTimeoutNanos();
+    }
+
     List<MissingInput> getStalledOn() {
         return stalledOn;
     }
