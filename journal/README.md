@@ -42,6 +42,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ingest-log-layout](ingest-log-layout.md) | Layout of the ingest log |
 | [ingest-overload](ingest-overload.md) | Ingest changes nothing while every member is slow |
 | [backlog-transfer](backlog-transfer.md) | An ingest backlog is compressed, striped, and yields to live segments |
+| [late-is-not-absent](late-is-not-absent.md) | Busy producers are waited for; when a span is revised |
 | [live-copies](live-copies.md) | Sources always send to both home members |
 | [ingest-model](ingest-model.md) | Model checking the ingest protocol |
 | [interval-join](interval-join.md) | Interval join |
