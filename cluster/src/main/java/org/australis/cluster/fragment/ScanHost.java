@@ -24,7 +24,7 @@ import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts scans when consumers ask for them. The third member stops one when no consumer is left. The first two keep
+ * Starts scans when consumers ask for them. A spare member stops one when no consumer is left. The preferred member keeps
  * it running, so that the consumers that return after a split find its recent output, instead of starting it cold.
  */
 final class ScanHost {

@@ -152,7 +152,7 @@ public record QueryEntry(
     }
 
     /**
-     * A scan. It runs on the first two members of each partition that it reads, and on the third while those lack input.
+     * A scan. It runs on one member of each partition that it reads, and on others while that one fails or lacks input.
      *
      * @param lastMembershipVersion the scan ignores streams of later versions. It is {@code Long.MAX_VALUE} until a fence
      *     finds that all of the scan's streams are closed.

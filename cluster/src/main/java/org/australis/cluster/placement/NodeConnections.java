@@ -57,7 +57,7 @@ final class NodeConnections {
         }
     }
 
-    /** Returns the nodes from which the first chain reads each scan. The name of a partition stands for members not yet chosen. */
+    /** Returns the nodes that normally run each scan. The name of a partition stands for members not yet chosen. */
     List<List<String>> listScanNodes(long queryId, QueryPlan plan, List<ScanStreams> inputs) {
         return IntStream.range(0, inputs.size())
                 .mapToObj(scan -> inputs.get(scan).regions().stream()

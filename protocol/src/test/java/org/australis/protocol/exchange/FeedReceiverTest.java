@@ -74,21 +74,27 @@ class FeedReceiverTest {
     }
 
     @Test
-    void switchesFromABusyReplicaOnlyToOneThatIsNot() {
+    void busyReplicaIsWaitedForAndStartsNoOther() {
         FeedReceiver receiver = startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
         first.setBusy(true);
-        second.setBusy(true);
-        world.runFor(5 * SECOND);
-        assertThat(activeReplicas).containsExactly(first);
-        assertThat(receiver.isProducerBusy()).isTrue();
-
-        second.setBusy(false);
         world.runFor(SECOND);
         publishVersion(first, 1, List.of("1"));
-        publishVersion(second, 1, List.of("1"));
 
-        assertThat(activeReplicas).containsExactly(second);
-        assertThat(receiver.isProducerBusy()).isFalse();
+        assertThat(receiver.isProducerBusy()).isTrue();
+        assertThat(second.hasSubscribers()).isFalse();
+    }
+
+    @Test
+    void comparisonEndsIfTheOtherReplicaLacksAsMuch() {
+        startReceiver(FeedReceiver.Mode.FIRST_HEALTHY);
+        publishVersion(second, 2, List.of("1"));
+        publishVersion(first, 1, List.of("1"));
+        assertThat(second.hasSubscribers()).isTrue();
+
+        world.runFor(2 * SECOND);
+
+        assertThat(second.hasSubscribers()).isFalse();
+        assertThat(readValue()).isEqualTo(1);
     }
 
     @Test
@@ -173,6 +179,7 @@ class FeedReceiverTest {
             @Override
             public void onClose(Session session) {
                 broadcaster.removeSubscriber(session);
+                activeReplicas.remove(broadcaster);
             }
         });
         return broadcaster;
