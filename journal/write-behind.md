@@ -67,8 +67,9 @@ A wrong guess: forks and reads of offers were suspected, but they read only what
 An operation now counts as 1 KiB, so a full queue of tiny writes takes at most a quarter of its limit on the heap. Nodes may allocate twice their heap size
 outside it, because the JVM's default would leave nothing for the network's buffers.
 
-Not built: dropping spooled input, and refusing ingest entries, when the queue fills. Dropped input must be recomputed afterwards, which costs more than the
-memory, and a refused entry goes to the offers, which are on disk too. They are needed for a stall of over a minute at this rate.
+Above three quarters of the limit, a stage drops the input that it has read instead of spilling it. That input must be recomputed afterwards, so the limit is
+sized to hold the benchmark's stall without it. Not built: refusing ingest entries. A refused entry goes to the offers, which are on disk too and cannot be dropped
+singly. So a member still blocks once its queue is full, which at 1.7 MB/s per copy takes one to two minutes.
 
 The overload simulation found tasks of 17 to 21 ms with 1,700 to 2,000 file calls (seeds 41 and 50). When a fetch closed a gap or a trim freed the quota, one task moved
 all early stable segments from the overlay to the log. A stage's input now moves 16 per call, and continues among the confirmations.

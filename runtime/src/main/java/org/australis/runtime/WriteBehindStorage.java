@@ -138,6 +138,12 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
         }
     }
 
+    /** The last quarter of the queue is for the writes that cannot be omitted. */
+    @Override
+    public boolean isCongested() {
+        return queue.getSubmittedOffset() - queue.getCompletedOffset() > context.maxQueuedBytes() / 4 * 3;
+    }
+
     @Override
     public long getUsableBytes() {
         return queue.getUsableBytes();

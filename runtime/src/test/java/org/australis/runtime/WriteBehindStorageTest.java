@@ -208,6 +208,19 @@ class WriteBehindStorageTest {
     }
 
     @Test
+    void isCongestedBeforeItsQueueIsFull() throws Exception {
+        disk.stall();
+        Storage.File file = storage.open("data");
+        file.append(new byte[MEBIBYTE / 2], 0, MEBIBYTE / 2);
+        assertThat(storage.isCongested()).isFalse();
+        file.append(new byte[MEBIBYTE / 3], 0, MEBIBYTE / 3);
+        assertThat(storage.isCongested()).isTrue();
+        disk.resume();
+        awaitSync(file);
+        assertThat(storage.isCongested()).isFalse();
+    }
+
+    @Test
     void aPrefetchOfUnwrittenBytesDoesNotWaitForAStalledDisk() {
         disk.stall();
         storage.open("data").append(createBytes(10_000), 0, 10_000);

@@ -50,6 +50,24 @@ class StalledDiskTest {
     }
 
     @Test
+    void congestedDiskGetsNoSpooledInputAndDelaysNoRow() {
+        Simulation simulation = startSimulation(Timestamps.END);
+        listDisks(simulation).forEach(SimulatedDisk::hangSyncs);
+        simulation.runFor(5 * SECOND);
+        long spooledBytes = countSpooledBytes(simulation);
+
+        listDisks(simulation).forEach(disk -> disk.setCongested(true));
+        simulation.runFor(20 * SECOND);
+
+        assertThat(countSpooledBytes(simulation)).isLessThan(spooledBytes * 5 / 4);
+        listDisks(simulation).forEach(disk -> disk.setCongested(false));
+        listDisks(simulation).forEach(SimulatedDisk::releaseSyncs);
+        simulation.runFor(10 * SECOND);
+        Scenarios.assertStableAndCurrent(simulation);
+        simulation.verify();
+    }
+
+    @Test
     void trimmingPrefetchesTheIndexesOfItsChunks() {
         Simulation simulation = startSimulation(40 * SECOND);
         List<String> oldChunks = listChunks(simulation);
@@ -89,6 +107,14 @@ class StalledDiskTest {
         return Scenarios.getNode(simulation, member).getDisk().listFiles().stream()
                 .filter(path -> path.contains(InputData.EVENTS + "@r1/") && path.contains("/log/"))
                 .toList();
+    }
+
+    private static long countSpooledBytes(Simulation simulation) {
+        return listDisks(simulation).stream()
+                .flatMapToLong(disk -> disk.listFiles().stream()
+                        .filter(path -> path.contains("/spool/") && path.contains("/tentative/"))
+                        .mapToLong(disk::getFileSize))
+                .sum();
     }
 
     private static void assertNoBlockingRead(Simulation simulation) {

@@ -39,6 +39,7 @@ public final class SimulatedDisk {
     private boolean corrupted;
     private boolean appendRefused;
     private boolean hung;
+    private boolean congested;
     private @Nullable Predicate<String> failingPaths;
     private int failedSyncCount;
 
@@ -85,6 +86,11 @@ public final class SimulatedDisk {
     /** Returns the reads since the last call that would have blocked a real event loop, each with its stack trace. */
     public List<Throwable> takeBlockingReads() {
         return readCache.takeBlockingReads();
+    }
+
+    /** Sets the result of {@link Storage#isCongested}. */
+    public void setCongested(boolean isCongested) {
+        congested = isCongested;
     }
 
     public boolean isHung() {
@@ -278,6 +284,11 @@ public final class SimulatedDisk {
                 pendingRenames.remove(rename);
                 makeDurable(rename);
             });
+        }
+
+        @Override
+        public boolean isCongested() {
+            return congested;
         }
 
         @Override

@@ -88,6 +88,7 @@ final class InputChannel implements InputProgress {
         if (to <= producerStart) {
             return;
         }
+        feed.recordConsumption(to);
         for (Segment segment : feed.read(from, to)) {
             Batch rows = segment.decodeRows();
             if (!rows.isEmpty()) {

@@ -57,5 +57,10 @@ public interface Storage {
         callback.run();
     }
 
+    /** Returns whether so many writes wait for the disk that further ones may soon block. Omit those that are optional. */
+    default boolean isCongested() {
+        return false;
+    }
+
     long getUsableBytes();
 }

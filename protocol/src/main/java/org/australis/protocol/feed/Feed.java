@@ -318,9 +318,17 @@ public final class Feed {
         }
     }
 
-    /** Returns the time before which a gap may be due to the quota. */
+    /**
+     * Notes that the consumer has read up to {@code time}. While the storage is congested, such segments beyond the stable
+     * prefix are evicted instead of written, to be fetched again.
+     */
+    public void recordConsumption(long time) {
+        overlay.allowEvictionBefore(time);
+    }
+
+    /** Returns the time before which a gap may be due to the quota or to congestion. */
     public long getEvictedEnd() {
-        return evictedEnd;
+        return Math.max(evictedEnd, overlay.getEvictedEnd());
     }
 
     public boolean isStablePrefixFull() {

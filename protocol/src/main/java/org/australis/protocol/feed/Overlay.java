@@ -41,12 +41,24 @@ public final class Overlay {
     private long unspilledBytes;
     private long spilledBytes;
     private long nextFileNumber;
+    private long evictableEnd = Timestamps.BEGINNING;
+    private long evictedEnd = Timestamps.BEGINNING;
+    private boolean isEvicting;
 
     public Overlay(Storage storage, String directory, int blockBytes) {
         this.blockBytes = blockBytes;
         this.storage = storage;
         this.directory = directory;
         storage.delete(directory);
+    }
+
+    /** While the storage is congested, segments that end by {@code time} are removed instead of spilled. */
+    void allowEvictionBefore(long time) {
+        evictableEnd = Math.max(evictableEnd, time);
+    }
+
+    long getEvictedEnd() {
+        return evictedEnd;
     }
 
     long getSpilledBytes() {
@@ -105,7 +117,12 @@ public final class Overlay {
             unspilled.addLast(segment);
             unspilledBytes += segment.estimateBytes();
             while (unspilledBytes - segment.estimateBytes() > blockBytes) {
-                spillOldest();
+                if (unspilled.getFirst().to() <= evictableEnd && storage.isCongested()) {
+                    evictOldest();
+                } else {
+                    isEvicting = false;
+                    spillOldest();
+                }
             }
         }
     }
@@ -148,6 +165,15 @@ public final class Overlay {
         }
         coverage.remove(from, to);
         stableCoverage.remove(from, to);
+    }
+
+    /** Consecutive evictions leave one gap, so the segments without rows between them are removed too. */
+    private void evictOldest() {
+        Segment oldest = unspilled.removeFirst();
+        unspilledBytes -= oldest.estimateBytes();
+        remove(isEvicting ? Math.min(evictedEnd, oldest.from()) : oldest.from(), oldest.to());
+        evictedEnd = Math.max(evictedEnd, oldest.to());
+        isEvicting = true;
     }
 
     private void spillOldest() {
