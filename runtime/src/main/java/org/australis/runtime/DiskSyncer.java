@@ -3,7 +3,10 @@ package org.australis.runtime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
@@ -108,10 +111,21 @@ final class DiskSyncer implements AutoCloseable {
     }
 
     static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
+        try (FileChannel channel = openDirectory(directory)) {
             channel.force(true);
-        } catch (NoSuchFileException _) {
+        } catch (NoSuchFileException | NotDirectoryException _) {
             // The directory was deleted after the request, so nothing in it has to be durable.
+        }
+    }
+
+    private static FileChannel openDirectory(Path directory) throws IOException {
+        try {
+            return FileChannel.open(directory, StandardOpenOption.READ);
+        } catch (FileSystemException _) {
+            // Only this call throws NotDirectoryException if a file has replaced an ancestor.
+            try (var _ = Files.newDirectoryStream(directory)) {
+                return FileChannel.open(directory, StandardOpenOption.READ);
+            }
         }
     }
 
