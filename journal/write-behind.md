@@ -62,13 +62,17 @@ read that missed the memory. The healthy cluster had none.
 | With the scrub's change only | Ends after 15 to 20 s | 76 s, after the load had stopped |
 | With the first three | No late row; 21 in the 3 s after it | 8.5 s |
 
+At 100,000 rows/s the correction saturates the 8 cores. At 80,000, and with confirmations by stored digests, it took 4.6 to 5.5 s. Continuing long runs of confirmations in the
+background gained nothing clear, and was not kept. In a member's profile of the correction, confirmations took 14% of the samples: half to hash merged segments
+that a confirmed span cuts, and half to copy the spilled rows to the log.
+
 A wrong guess: forks and reads of offers were suspected, but they read only what is still in memory.
 
 An operation now counts as 1 KiB, so a full queue of tiny writes takes at most a quarter of its limit on the heap. Nodes may allocate twice their heap size
 outside it, because the JVM's default would leave nothing for the network's buffers.
 
 Above three quarters of the limit, a stage drops the input that it has read instead of spilling it. That input must be recomputed afterwards, so the limit is
-sized to hold the benchmark's stall without it. Not built: refusing ingest entries. A refused entry goes to the offers, which are on disk too and cannot be dropped
+sized to hold the benchmark's stall without it. With the threshold forced to 32 MiB, no row was late, 8 arrived in time only with other values, and the correction took 9.9 s. Not built: refusing ingest entries. A refused entry goes to the offers, which are on disk too and cannot be dropped
 singly. So a member still blocks once its queue is full, which at 1.7 MB/s per copy takes one to two minutes.
 
 The overload simulation found tasks of 17 to 21 ms with 1,700 to 2,000 file calls (seeds 41 and 50). When a fetch closed a gap or a trim freed the quota, one task moved
@@ -88,7 +92,8 @@ fills the disk. It found one difference: `FileStorage` throws when it deletes a 
 after an acknowledgement. Neither can run against the first release, which lacks the class. By hand, clusters of one and of three nodes
 were killed four times right after an HTTP acknowledgement, and kept all 24,800 and 27,400 rows.
 
-`StalledDiskTest` evicts the simulated disks' bytes from memory, and fails at any read of them outside a prefetch.
+`StalledDiskTest` evicts the simulated disks' bytes from memory, and fails at any read of them outside a prefetch. Before these changes, its three tests of reads
+failed at the ingest scrub's.
 
 ## Host names
 
