@@ -13,6 +13,7 @@ import org.australis.cluster.catalog.CatalogSnapshot;
 import org.australis.cluster.metadata.PartitionEntry;
 import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.io.Capacities;
+import org.australis.core.io.Timeouts;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.simulation.Simulation;
@@ -65,6 +66,11 @@ public final class RandomSimulation implements SeededSimulation {
             if (drawsCapacities && capacityRandom.nextInt(3) > 0) {
                 world.setCapacities(RandomCapacities.drawCapacities(capacityRandom));
                 script.add(world.getCapacities().toString());
+                if (capacityRandom.nextInt(4) == 0) {
+                    Timeouts timeouts = RandomCapacities.drawTimeouts(capacityRandom);
+                    world.setTimeouts(timeouts);
+                    script.add(timeouts.toString());
+                }
             }
             Map<List<String>, Long> roundTrips = drawRoundTrips(topology);
             long retentionNanos = random.nextInt(4) == 0 ? SHORT_RETENTION_NANOS : Timestamps.END;
