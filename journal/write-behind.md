@@ -62,7 +62,7 @@ read that missed the memory. The healthy cluster had none.
 | With the scrub's change only | Ends after 15 to 20 s | 76 s, after the load had stopped |
 | With the first three | No late row; 21 in the 3 s after it | 8.5 s |
 
-At 100,000 rows/s the correction saturates the 8 cores. At 80,000, and with confirmations by stored digests, it took 4.6 to 5.5 s. Continuing long runs of confirmations in the
+At 100,000 rows/s the correction saturates the 8 cores. At 80,000, and with confirmations by stored digests, it took 4.0 and 4.6 s, with no late row. A run under a profiler had one. Continuing long runs of confirmations in the
 background gained nothing clear, and was not kept. In a member's profile of the correction, confirmations took 14% of the samples: half to hash merged segments
 that a confirmed span cuts, and half to copy the spilled rows to the log.
 
