@@ -33,6 +33,9 @@ so that healing causes no burst of handshakes.
 | Copies of a scan's output per consumer, healthy, under a bound of 1 s | Up to 6 | Up to 3, one per ingest member |
 | Longest delay of a message in a partial split, with 40 ms between regions (`PathSwitchTest`) | About 2.3 s, and the session reset | Under 350 ms |
 
+The first row was measured before the first two fixes below. The final code has 1 late seed in 300 others, from 5001 on, with the same faults. With all faults, the same
+number of the first 150 seeds is late before and after.
+
 Deleted: `RelayedRoutes`, `Messenger.connectThroughRegion`, `FeedReceiver.enableRelays`, the delay of relayed subscriptions, the second link of a dialer, and the 400 ms for which a
 tunnel was held back. `RelayTest` expected a second session after each switch, and now expects a message in each direction within the same times.
 
