@@ -106,7 +106,7 @@ final class BacklogFetcher implements SessionHandler {
     }
 
     /** Abandons a fetch from a failed replica, and starts one that is due. */
-    void poll(List<Upstream> upstreams) {
+    void poll(List<Upstream> stableSources, List<Upstream> tentativeSources) {
         long now = endpoint.monotonicNanos();
         if (source != null
                 && (!source.isResponsive(SILENCE_TIMEOUT_NANOS)
@@ -118,9 +118,9 @@ final class BacklogFetcher implements SessionHandler {
             lastStableAdvanceNanos = now;
             verifiedSpans.remove(Timestamps.BEGINNING, lastStableFrontier);
         }
-        fetchStable(upstreams);
+        fetchStable(stableSources);
         if (now - lastStableAdvanceNanos > BLOCKED_NANOS && now >= nextGapRetryNanos) {
-            fetchTentative(upstreams);
+            fetchTentative(tentativeSources);
         }
     }
 

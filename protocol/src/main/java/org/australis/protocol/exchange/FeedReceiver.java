@@ -132,7 +132,7 @@ public final class FeedReceiver {
             }
         }
         if (!closed) {
-            fetcher.poll(selector.getActiveUpstreams());
+            fetcher.poll(selector.listStableSources(), selector.getActiveUpstreams());
         }
     }
 

@@ -1,6 +1,7 @@
 package org.australis.protocol.exchange;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.australis.core.io.Timeouts;
 import org.australis.protocol.Endpoint;
@@ -50,6 +51,19 @@ final class ReplicaSelector {
 
     List<Upstream> getActiveUpstreams() {
         return activeUpstreams;
+    }
+
+    /**
+     * Returns the replicas from which stable output is fetched. While none can deliver, that includes those on standby, since one
+     * that is stalled, has failed or has refused a fetch may be the only one that has it. They then take turns.
+     */
+    List<Upstream> listStableSources() {
+        if (mode == FeedReceiver.Mode.ALL_REPLICAS || upstreams.stream().anyMatch(this::canDeliver)) {
+            return activeUpstreams;
+        }
+        return upstreams.stream()
+                .sorted(Comparator.comparingLong(Upstream::getNextFetchNanos))
+                .toList();
     }
 
     List<String> getReplicaNames() {

@@ -164,6 +164,10 @@ final class Upstream implements SessionHandler {
         return hasAnswered && endpoint.monotonicNanos() >= nextFetchNanos;
     }
 
+    long getNextFetchNanos() {
+        return nextFetchNanos;
+    }
+
     /** Suspends fetches from this replica for a moment, so that another gets its turn. */
     void recordFailedFetch(long newRetainedFrom, boolean isFinal) {
         isRefusalFinal = isFinal;
