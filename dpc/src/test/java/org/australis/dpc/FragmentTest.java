@@ -58,6 +58,7 @@ class FragmentTest {
     private final class TestChannel implements InputProgress {
         final String name;
         final SpanSet received = new SpanSet();
+        boolean isBusy;
 
         TestChannel(String name) {
             this.name = name;
@@ -78,6 +79,11 @@ class FragmentTest {
         @Override
         public long getLiveFrontier() {
             return received.isEmpty() ? 0 : received.findLast().to();
+        }
+
+        @Override
+        public boolean isProducerBusy() {
+            return isBusy;
         }
     }
 
@@ -200,6 +206,17 @@ class FragmentTest {
                 .getLongs(2)[0];
     }
 
+    /** Asserts that each window before {@code endSecond} is stable exactly once, with all input, and is not emitted afterwards. */
+    private void assertCompleteRecord(int endSecond) {
+        for (int second = 1; second < endSecond; second++) {
+            List<Emission> versions = findEmissions(second);
+            assertThat(versions)
+                    .filteredOn(emission -> emission.bucket().isStable())
+                    .containsExactly(versions.getLast());
+            assertThat(getCount(versions.getLast(), second)).isEqualTo(30);
+        }
+    }
+
     @Test
     void anOutageShorterThanTheDeadlineCausesNoTentativeOutput() {
         sendUntil(2, 0, 1, 2);
@@ -226,10 +243,7 @@ class FragmentTest {
         channels.get(2).receive(2 * SECOND, 20 * SECOND, false);
         sendUntil(25, 0, 1, 2);
         assertThat(fragment.getState()).isEqualTo(FeedState.STABLE);
-        for (int second = 1; second < 25; second++) {
-            assertThat(findEmissions(second).getLast().bucket().missing()).isEmpty();
-            assertThat(getCount(findEmissions(second).getLast(), second)).isEqualTo(30);
-        }
+        assertCompleteRecord(25);
     }
 
     @ParameterizedTest
@@ -243,10 +257,7 @@ class FragmentTest {
         channels.get(2).receive(2 * SECOND, 10 * SECOND, false);
         sendUntil(40, 0, 1, 2);
         // Without confirmations, a fifth of the steps must recompute all output, so only the absent span is certain.
-        for (int second = 1; second < (isRefused ? 12 : 35); second++) {
-            assertThat(findEmissions(second).getLast().bucket().missing()).isEmpty();
-            assertThat(getCount(findEmissions(second).getLast(), second)).isEqualTo(30);
-        }
+        assertCompleteRecord(isRefused ? 12 : 35);
     }
 
     @Test
@@ -275,5 +286,82 @@ class FragmentTest {
                 .findFirst()
                 .orElseThrow();
         assertThat(revision.timeNanos()).isLessThan(15 * SECOND + 2 * TICK);
+    }
+
+    @Test
+    void waitsForABusyChannelBeyondTheDeadline() {
+        sendUntil(2, 0, 1, 2);
+        channels.get(2).isBusy = true;
+        sendUntil(10, 0, 1);
+        assertThat(findEmissions(3)).isEmpty();
+
+        channels.get(2).receive(2 * SECOND, 10 * SECOND, false);
+        channels.get(2).isBusy = false;
+        sendUntil(12, 0, 1, 2);
+
+        assertThat(emissions)
+                .allMatch(emission ->
+                        emission.bucket().isComplete() || emission.bucket().isStable());
+        assertCompleteRecord(12);
+    }
+
+    @Test
+    void stopsWaitingForAChannelThatIsNoLongerBusy() {
+        sendUntil(2, 0, 1, 2);
+        channels.get(2).isBusy = true;
+        sendUntil(10, 0, 1);
+        channels.get(2).isBusy = false;
+        sendUntil(12, 0, 1);
+        assertThat(getCount(findEmissions(11).getFirst(), 11)).isEqualTo(20);
+    }
+
+    @Test
+    void slowBackgroundStepDoesNotDelayTheTentativeLane() {
+        sendUntil(2, 0, 1, 2);
+        sendUntil(10, 0, 1);
+        sendUntil(12, 0, 1, 2);
+        scheduler.setStepNanos(TICK / 10, 3 * SECOND);
+        channels.get(2).receive(2 * SECOND, 10 * SECOND, false);
+        sendUntil(25, 0, 1, 2);
+
+        assertThat(fragment.getState()).isEqualTo(FeedState.CORRECTING);
+        for (int second = 13; second < 25; second++) {
+            assertThat(findEmissions(second).getFirst().timeNanos()).isLessThan(second * SECOND + TICK);
+        }
+        sendUntil(60, 0, 1, 2);
+        assertCompleteRecord(60);
+    }
+
+    @Test
+    void twoInputsThatReturnBeforeTheDeadlineOfASpanCostOneRevision() {
+        sendUntil(10, 0);
+        for (int index = 1; index <= 2; index++) {
+            world.runFor(3 * TICK);
+            channels.get(index).receive(9 * SECOND, 10 * SECOND, true);
+        }
+        world.runFor(5 * SECOND);
+
+        assertThat(findEmissions(10).stream().map(emission -> getCount(emission, 10)))
+                .containsExactly(10L, 30L);
+    }
+
+    @Test
+    void tentativeLaneThatIsFarBehindSkipsToTheLiveEdgeAndTheRecordIsComplete() {
+        sendUntil(2, 0, 1, 2);
+        sendUntil(10, 0, 1);
+        scheduler.setStepNanos(30 * SECOND);
+        sendUntil(11, 0, 1);
+        // Steps cover a second at most, so this lane could not catch up by reading all input.
+        scheduler.setStepNanos(SECOND * 9 / 10);
+        sendUntil(55, 0, 1);
+
+        assertThat(findEmissions(25)).isEmpty();
+        assertThat(feed.getLiveFrontier())
+                .isGreaterThan(now - 3 * union.getTimeline().getDeadlineNanos());
+
+        scheduler.setStepNanos(0);
+        channels.get(2).receive(2 * SECOND, 55 * SECOND, false);
+        sendUntil(60, 0, 1, 2);
+        assertCompleteRecord(60);
     }
 }

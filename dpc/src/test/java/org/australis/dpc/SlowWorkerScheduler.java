@@ -9,6 +9,7 @@ import org.australis.core.io.Scheduler;
 final class SlowWorkerScheduler implements Scheduler {
     private final Scheduler target;
     private long stepNanos;
+    private long backgroundStepNanos;
 
     SlowWorkerScheduler(Scheduler target) {
         this.target = target;
@@ -27,7 +28,12 @@ final class SlowWorkerScheduler implements Scheduler {
     }
 
     void setStepNanos(long nanos) {
-        stepNanos = nanos;
+        setStepNanos(nanos, nanos);
+    }
+
+    void setStepNanos(long liveNanos, long backgroundNanos) {
+        stepNanos = liveNanos;
+        backgroundStepNanos = backgroundNanos;
     }
 
     @Override
@@ -38,7 +44,7 @@ final class SlowWorkerScheduler implements Scheduler {
     @Override
     public <T> CompletableFuture<T> runOnWorker(boolean isBackground, Supplier<T> work) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        target.schedule(stepNanos, () -> result.complete(work.get()));
+        target.schedule(isBackground ? backgroundStepNanos : stepNanos, () -> result.complete(work.get()));
         return result;
     }
 

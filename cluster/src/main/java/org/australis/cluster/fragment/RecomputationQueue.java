@@ -31,7 +31,7 @@ final class RecomputationQueue {
     private final Scheduler scheduler;
     private final ReplayGate gate;
     private final int blockRowCount;
-    private final RecomputedBuckets buckets;
+    private final RecomputedBuckets<RunningScan> buckets;
     /** For each scan with several outputs that has a running step, the recomputations that may need no step after it. */
     private final Map<RunningScan, List<Entry>> waitersByScan = new HashMap<>();
 
@@ -49,7 +49,7 @@ final class RecomputationQueue {
 
     RecomputationQueue(Scheduler scheduler, ReplayGate gate, Capacities capacities) {
         this.gate = gate;
-        buckets = new RecomputedBuckets(capacities.heapBytes() / HEAP_BYTES_PER_CACHE_BYTE);
+        buckets = new RecomputedBuckets<>(capacities.heapBytes() / HEAP_BYTES_PER_CACHE_BYTE);
         // Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted.
         blockRowCount = capacities.stepRowCount() * 5 / 2;
         this.scheduler = scheduler;
@@ -63,7 +63,7 @@ final class RecomputationQueue {
 
     /** Frees the blocks if no recomputation is running. */
     void releaseBlocks() {
-        buckets.removeClosedScans();
+        buckets.removeClosedScans(RunningScan::isClosed);
         if (entries.isEmpty()) {
             stepCounts.values().removeIf(count -> count == 0);
         }

@@ -5,19 +5,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.australis.protocol.feed.Segment;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The newest recomputed output of a node's scans that have several consumer partitions. Each partition fetches for itself, and
  * would otherwise have the whole scan computed again.
+ *
+ * @param <S> identifies a scan
  */
-final class RecomputedBuckets {
-    private record Entry(RunningScan scan, List<Segment> segments, long byteCount) {}
+final class RecomputedBuckets<S> {
+    private record Entry<S>(S scan, List<Segment> segments, long byteCount) {}
 
     private final long maxBytes;
-    private final Map<RunningScan, TreeMap<Long, Entry>> entriesByScan = new HashMap<>();
-    private final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    private final Map<S, TreeMap<Long, Entry<S>>> entriesByScan = new HashMap<>();
+    private final ArrayDeque<Entry<S>> entries = new ArrayDeque<>();
     private long byteCount;
 
     RecomputedBuckets(long maxBytes) {
@@ -25,8 +28,8 @@ final class RecomputedBuckets {
     }
 
     /** {@code segments} has the same span for each partition. */
-    void addBucket(RunningScan scan, List<Segment> segments) {
-        Entry entry = new Entry(
+    void addBucket(S scan, List<Segment> segments) {
+        Entry<S> entry = new Entry<>(
                 scan,
                 segments,
                 segments.stream().mapToLong(Segment::estimateBytes).sum());
@@ -42,21 +45,21 @@ final class RecomputedBuckets {
 
     /** Returns the stored output of one partition from {@code time} to the end of its bucket, or null. */
     @Nullable
-    Segment findSegment(RunningScan scan, int output, long time) {
-        TreeMap<Long, Entry> entriesByStart = entriesByScan.get(scan);
-        Map.Entry<Long, Entry> floor = entriesByStart == null ? null : entriesByStart.floorEntry(time);
+    Segment findSegment(S scan, int output, long time) {
+        TreeMap<Long, Entry<S>> entriesByStart = entriesByScan.get(scan);
+        Map.Entry<Long, Entry<S>> floor = entriesByStart == null ? null : entriesByStart.floorEntry(time);
         Segment segment = floor == null ? null : floor.getValue().segments().get(output);
         return segment != null && segment.to() > time ? segment.slice(time, segment.to()) : null;
     }
 
-    void removeClosedScans() {
-        while (!entries.isEmpty() && entries.getFirst().scan().isClosed()) {
+    void removeClosedScans(Predicate<S> isClosed) {
+        while (!entries.isEmpty() && isClosed.test(entries.getFirst().scan())) {
             removeOldest();
         }
     }
 
     private void removeOldest() {
-        Entry oldest = entries.removeFirst();
+        Entry<S> oldest = entries.removeFirst();
         byteCount -= oldest.byteCount();
         entriesByScan.computeIfPresent(oldest.scan(), (_, entriesByStart) -> {
             entriesByStart.remove(oldest.segments().getFirst().from(), oldest);

@@ -88,7 +88,7 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     }
 
     /** Returns false after sending output from {@code buckets}, or ending the answer. It then stays busy, so it is not queued again. */
-    boolean needsStep(RecomputedBuckets buckets) {
+    boolean needsStep(RecomputedBuckets<RunningScan> buckets) {
         ScanInput input = scan.getInput();
         Segment stored = buckets.findSegment(scan, output, lane.getOutputFrontier());
         if (scan.isClosed() || !session.isOpen()) {

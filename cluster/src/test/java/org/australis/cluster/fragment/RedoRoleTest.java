@@ -45,6 +45,13 @@ class RedoRoleTest {
         assertThat(role.isStandby()).isFalse();
     }
 
+    @Test
+    void standbyOfABlockedPeerFetchesOnlyIfInputIsAbsent() {
+        update(0, createReport(1, Phase.BLOCKED, 1), createReport(0, Phase.BLOCKED, 1));
+        assertThat(role.postponesFetches(true)).isFalse();
+        assertThat(role.postponesFetches(false)).isTrue();
+    }
+
     private void update(long now, Report own, Report peer) {
         role.recordPeerReport("peer", peer, now);
         role.update(own, now);
