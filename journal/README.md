@@ -74,6 +74,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [query-replacement](query-replacement.md) | Replacing a query at a boundary |
 | [query-start](query-start.md) | What a query's start means |
 | [removed-nodes](removed-nodes.md) | What a removed node can still do; bridges |
+| [replay-gate](replay-gate.md) | Replay and backlog yield while live output is late |
 | [replica-recovery](replica-recovery.md) | When a replica counts, and how replicas are compared |
 | [request-memory](request-memory.md) | The memory of requests |
 | [result-time](result-time.md) | Result times and derived time columns |
@@ -81,6 +82,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [revision](revision.md) | Late input during an outage |
 | [rollback](rollback.md) | Rollback: checkpoint/redo or undo/redo |
 | [runtime-replacement](runtime-replacement.md) | Replacing the runtime in steps |
+| [scan-replicas](scan-replicas.md) | One execution of a scan, or two; no log of its output |
 | [scans-on-demand](scans-on-demand.md) | Scans without a log, and how feeds travel |
 | [security](security.md) | Certificates for nodes, tokens for clients |
 | [released-data](released-data.md) | Testing that released data opens |
