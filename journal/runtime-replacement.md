@@ -16,9 +16,9 @@ nothing would have been measured meanwhile. So each step replaces one layer, kee
 | 2. Expensive steps run on [workers](worker-steps.md) | built | Unbounded operator work on the loop |
 | 3. Commits precede query work | built | Replication of backlog in background tasks |
 | 4. One [failure detector](failure-detector.md) per peer, and [standing relays](path-switching.md) below the streams | built | Relayed routes, bridges and hedges. Tight bounds still read every ingest member. |
-| 5. Followers, and scans as ordinary fragments with a log | planned | Scans on demand, `Backlog.SKIP`, the consumer's spool quota |
+| 5. Followers, and scans as ordinary fragments with a log | Followers are planned. A second execution was [measured and dropped](scan-replicas.md), and a log estimated. | Scans on demand, `Backlog.SKIP`, the consumer's spool quota |
 | 6. Groups: one stream between two nodes | planned | One feed, receiver and poll per query, region and chain |
-| 7. One revision rule, and incomparable versions at the subscriber | planned | `Reviser`, its pacer and snapshots, weights and ties |
+| 7. [One revision rule](late-is-not-absent.md), [incomparable versions](incomparable-versions.md) at the subscriber, and [forks](fork-and-rejoin.md) in one fragment | built, but stages still choose between versions by weight | The hedge for lag, the revision pacer, the wait after healing |
 | 8. Replay in slices; membership in the stream | planned | The redo election, restarts of inputs, the pause filler |
 
 Step 4 must precede 6, and 5 must precede 8. The modules are divided when their content is final: `transport` in step 4, `log` and `ingest`
@@ -36,7 +36,7 @@ in 5, `dataflow` in 6.
 
 ## States
 
-A consumer's stream from one producer (planned):
+A consumer's stream from one producer, once there are groups. Today's table is in the class comment of `ReplicaSelector`.
 
 | State | Event | Next | Action |
 |---|---|---|---|
@@ -56,7 +56,7 @@ A fragment's table is in the class comment of `Fragment`. Steps 5 and 8 remove i
 5. No copy of a fragment starts because another is late.
 6. A subscriber undoes a tentative version only for one with a superset of its input.
 
-1 to 3 hold today, and 4 holds while input is complete. 6 [holds](incomparable-versions.md) for input compared by site. 5 does not.
+1 to 3 hold today, and 4 holds while input is complete. 6 [holds](incomparable-versions.md) for input compared by site. 5 holds, except that a slow link starts a comparison of scans.
 
 ## What the planned steps must solve
 

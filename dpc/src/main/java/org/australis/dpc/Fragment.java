@@ -142,6 +142,11 @@ public final class Fragment {
         return tentativeLane != null && tentativeLane.lacksCurrentInput();
     }
 
+    /** Returns whether the output that follows the stable frontier only waits to be confirmed, so that there is nothing to replay. */
+    public boolean awaitsConfirmation() {
+        return unconfirmed.findAt(stableLane.getOutputFrontier()) != null;
+    }
+
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
     public void poll() {
         if (stableLane.getCursor() < union.getStableFrontier()) {
@@ -446,11 +451,8 @@ public final class Fragment {
     }
 
     private boolean canConfirm() {
-        UnconfirmedOutput.Entry next = unconfirmed.findFirstFrom(stableLane.getOutputFrontier());
-        return next != null
-                && next.from() == stableLane.getOutputFrontier()
-                && next.to() <= union.getStableFrontier()
-                && !isStableStateAwaited();
+        UnconfirmedOutput.Entry next = unconfirmed.findAt(stableLane.getOutputFrontier());
+        return next != null && next.to() <= union.getStableFrontier() && !isStableStateAwaited();
     }
 
     private void confirmOutput() {

@@ -548,7 +548,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             long liveFrontier = getOutputs().getFirst().getLiveFrontier();
             correction.recordFrontiers(endpoint.monotonicNanos(), getStableFrontier(), liveFrontier);
             try {
-                backlog.update(getStableFrontier(), liveFrontier, !stalledOn.isEmpty(), fragment.lacksCurrentInput());
+                backlog.update(fragment, liveFrontier, !stalledOn.isEmpty());
                 inputs.trim(fragment.getOldestCursor());
                 fragment.poll();
             } catch (UncheckedIOException | AustralisException exception) {
