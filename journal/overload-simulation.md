@@ -123,6 +123,27 @@ Seeds 1 to 90, ten for each trigger, on the dataflow of 99a809e. The columns cou
 In 64 of the 69, revisions of a stage were most of the computations. The model is still milder than real processes, on which no run recovered from a pause: here 1 of 16
 further pauses did not.
 
+Later commits, at 70%. The ranges of seeds differ, so small differences mean nothing. The last column is the median of the recovery time divided by its bound.
+
+| Commit | Seeds | Failed | No recovery | Recovery time | WAN | Computations | Task | Heap | Median |
+|---|---|---|---|---|---|---|---|---|---|
+| 99a809e | 1 to 90 | 75 | 13 | 29 | 26 | 69 | 4 | | 0.69 |
+| 1efa0de | 1 to 90 | 37 | 0 | 2 | 1 | 34 | 3 | 0 | 0.43 |
+| 12b7cf8 | 1 to 270 | 112 | 1 | 6 | 2 | 102 | 8 | 0 | 0.46 |
+| 76aa8bb | 1001 to 1270 | 104 | 0 | 7 | 16 | 100 | 0 | 0 | 0.44 |
+| 4c8c9e6 | 2001 to 2270 | 108 | 2 | 13 | 4 | 99 | 0 | 1 | 0.52 |
+
+The 270 seeds of 76aa8bb took 22 core-minutes, so 10,000 would take 14 core-hours. At that commit, 4 of 27 seeds did not recover at 90%, and all 9 seeds at 150% missed only `SOURCE_RATE`.
+
+What remains:
+
+- **An unbounded lookback pays for live rows twice**, in the tentative lane and in the stable lane that catches up in order. Such a query was the slowest in 13 of the 13 late seeds of 4c8c9e6,
+  and in all 4 at 90%. There the second computation can exceed the spare CPU: the lag of seed 1003 grew from 25 to 52 s.
+- **Stages revise one span up to six times.** In the traced seeds a stage stepped over a span that its busy producer had not yet emitted, and then revised it once for each piece of the producer's
+  revision. Most of those spans were already older than `max_delay`.
+- **A scan recomputes the start of a backlog every few seconds** while the CPU is slow. In the one traced seed, new connections got no first frame within the session timeout, so fetches were abandoned and repeated.
+- **Nothing slows a source** but a full disk.
+
 ## Limits
 
 - The CPU ratio is the weakest check. A saturated host cannot exceed 1 / utilization, and a busy loop saves wake-ups.
