@@ -61,6 +61,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [ordered-window-functions](ordered-window-functions.md) | Operators without a finite lookback |
 | [overload-recovery](overload-recovery.md) | Why an overload fed itself, and the seconds after healing |
 | [overload-simulation](overload-simulation.md) | Virtual time for work, the budgets as checks, and the seeds that collapse |
+| [overload-on-300-nodes](overload-on-300-nodes.md) | Overloads and cold starts on 300 nodes, commit by commit |
 | [overload-scenarios](overload-scenarios.md) | Injecting a stalled disk, a CPU limit and a hot key |
 | [incomparable-versions](incomparable-versions.md) | Two versions of a span at a subscriber; the deletion of bridges |
 | [partial-views](partial-views.md) | Replicas with different views |

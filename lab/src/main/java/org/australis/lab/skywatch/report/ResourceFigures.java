@@ -85,6 +85,11 @@ final class ResourceFigures {
                         / sumIncreases.applyAsDouble("australis_disk_syncs_total"));
         report.addFigure(prefix + "max_disk_queue_bytes", metrics.findMaximum("australis_disk_queue_bytes", span));
         report.addFigure(
+                prefix + "max_loop_queue_length", metrics.findMaximum("australis_event_loop_queue_length", span));
+        report.addFigure(
+                prefix + "max_link_unacknowledged_bytes",
+                metrics.findMaximum("australis_link_unacknowledged_bytes", span));
+        report.addFigure(
                 prefix + "max_loop_utilization",
                 metrics.summarizeIncreases("australis_event_loop_busy_seconds_total", span)
                                 .getMax()
