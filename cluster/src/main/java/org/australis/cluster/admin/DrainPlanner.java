@@ -4,6 +4,7 @@ import java.util.List;
 import org.australis.cluster.catalog.Transaction;
 import org.australis.cluster.metadata.DrainEntry;
 import org.australis.cluster.metadata.QueryEntry;
+import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
 /** Advances the {@link DrainEntry} of a dropped query by what the replicas of its record report. */
@@ -13,7 +14,12 @@ final class DrainPlanner {
     /** Adds the next change to {@code transaction}. {@code outputs} has the replicas that have answered. */
     static void planChange(
             QueryEntry version, DrainEntry drain, List<FragmentStatus> outputs, Transaction transaction) {
-        long end = outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(drain.end(), Math::max);
+        // Replicas that have lost their input finish before the recorded end, which none can then reach.
+        boolean haveAllFinished = outputs.size() == version.listOutputNodes().size()
+                && outputs.stream().allMatch(FragmentStatus::finished);
+        long end = outputs.stream()
+                .mapToLong(FragmentStatus::stableFrontier)
+                .reduce(haveAllFinished ? Timestamps.BEGINNING : drain.end(), Math::max);
         boolean haveAllStopped = outputs.size() == version.listOutputNodes().size()
                 && outputs.stream().noneMatch(output -> output.failure().isEmpty());
         DrainEntry next = new DrainEntry(drain.queryId(), end, drain.isEndFinal() || haveAllStopped);

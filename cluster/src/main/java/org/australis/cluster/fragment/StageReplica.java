@@ -245,6 +245,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
                 isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure,
+                isFinished,
                 state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
 

@@ -136,6 +136,7 @@ class ReplicaReplacerTest {
                                 0,
                                 0,
                                 "",
+                                false,
                                 null)));
     }
 }

@@ -132,6 +132,7 @@ public record ClusterStatus(
      * @param checkpointTime the time up to which its state and output are durable
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
+     * @param finished whether it will never read input again
      * @param correction null unless the replica is correcting
      */
     public record FragmentStatus(
@@ -147,5 +148,6 @@ public record ClusterStatus(
             long stateBytes,
             long errorCount,
             String failure,
+            boolean finished,
             @Nullable Correction correction) {}
 }
