@@ -86,3 +86,36 @@ histories, and the gates of Sky Watch. It did not read the new faults' injectors
 | `RequestParserTest` admits 50,000 segments; the fuzzer tries offsets up to 72 | Follow the documented limit and the longer header. |
 | `Progress.TIMEOUT_NANOS` rose from 60 to 360 s in 3026086 | **Too loose.** A standstill of 1 to 6 minutes counted as lateness, which `AllFaultsSimulationTest` ignores. It is now a *long stall*, which that test rejects. At first it was timed only while the run waited for one subscriber, which missed standstills. `LongStall` now computes it from the receipts of every subscription; three cases of `InvariantTest` failed before that. |
 | The other tests | New signatures and new cases. |
+
+## Changes of the rule "being late never creates work"
+
+A model that wrote none of them read the changes from 99a809e to 52c1ada in the existing tests, invariants, planted bugs and gates.
+
+| Change | Verdict |
+|---|---|
+| `IngestCommitPathTest` admits 4.3 transmissions, not 3.3 | A changed design: the source sends to both home members. The slack is still 0.3. |
+| `PartialInputTest` expects only a prefix of the abandoned spans right after `PAUSE` | As strict. The exact list is asserted once the output is stable. |
+| `DamagedOfferTest` adds offers until one is on disk | As strict. Offers now wait in memory, and it still asserts that a file was corrupted. |
+| `CookbookTest` expects 6 stages, not 8 | As strict: it is the exact plan after forks are fused. |
+| `FeedReceiverTest` counts active replicas instead of sessions | As strict. A standby has a session but sends no segments. |
+| `RedoRoleTest` passes `true` for the new parameter | As strict. The other value had no test, and now has one. |
+| `LagProbeTest` and `HealingWaitTest` are deleted | Their classes are. `FeedReceiverTest` covers busy replicas. Nothing covered inputs that return together; `FragmentTest` now does. |
+| The tests of bridges are deleted. `Freshness` requires no row that combines the input of replicas that no path of nodes joins | Weaker, as promise 1 now is. The rows of each replica are required, and `TentativeReplacement` is new. |
+| `Stall` checks each version of a tentative event | As strict for an event with one version. |
+| `RelayTest` waits for messages instead of a second session | Stricter, with the same timeouts. |
+| A random `CRASH` loses queued writes; `LongStall` reads every receipt | Stricter. |
+| `OverloadSimulationTest` runs seed 12, not 3 | A new model, so the number names another run. The four earlier budgets are asserted, and seed 3 meets them too. **Two new budgets are exempt:** `SPAN_COMPUTATIONS` in the burst (seed 3 has 4, limit 3) and `SOURCE_RATE` at 150% (1.00, limit 0.73). Both are open defects. |
+| From 71% to 90%, an overload must only end, within twice its bound or 30 s more | **Weaker:** all four budgets applied up to 90%. Accepted, since the budgets are promised up to 70%. |
+| From 71% to 90%, a long stall passes (3689396) | **Weaker, not restored.** The run must still recover in time, but nothing else there limits a standstill of the stable frontier. |
+| Sky Watch excuses inexact rows of an overloaded query again | Accepted, since `TentativeRowChecker` now checks their values. It does not for `transient_alert`. |
+| The other tests | New signatures and new cases. |
+
+The same reading of the dataflow found two defects. Neither gave a wrong row.
+
+| Defect | Test, and how it failed |
+|---|---|
+| While no scan replica could deliver, only the first was fetched from. A consumer stalled for good if another had refused once, or had failed with more output. | `StandbyFetchTest`: in three cases the stable frontier stayed at 0, and in one the loss of the input was never reported. |
+| The drain of a dropped query never ended if no replica could reach its end, so its input was never trimmed. | `DrainEndTest`: the entry remained after 120 s. |
+
+A drain can still last until `PURGE` if an earlier stage has failed on every replica and no replica of the record has reached the end.
+`DroppedRecordTest` and `UncopiedHistoryTest` each fail with their fix reverted; both reverts are planted bugs.
