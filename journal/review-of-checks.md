@@ -107,6 +107,7 @@ A model that wrote none of them read the changes from 99a809e to 52c1ada in the 
 | `OverloadSimulationTest` runs seed 12, not 3 | A new model, so the number names another run. The four earlier budgets are asserted, and seed 3 meets them too. **Two new budgets are exempt:** `SPAN_COMPUTATIONS` in the burst (seed 3 has 4, limit 3) and `SOURCE_RATE` at 150% (1.00, limit 0.73). Both are open defects. |
 | From 71% to 90%, an overload must only end, within twice its bound or 30 s more | **Weaker:** all four budgets applied up to 90%. Accepted, since the budgets are promised up to 70%. |
 | From 71% to 90%, a long stall passes (3689396) | **Weaker, not restored.** The run must still recover in time, but nothing else there limits a standstill of the stable frontier. |
+| Planted bugs of the soak use ranges of seeds with one fault kind | As strict. `soak-finds-lane-that-forgets-absent-input` kept its single seed and **escaped**; it has new seeds. |
 | Sky Watch excuses inexact rows of an overloaded query again | Accepted, since `TentativeRowChecker` now checks their values. It does not for `transient_alert`. |
 | The other tests | New signatures and new cases. |
 
