@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.australis.cluster.ingest.PartitionView;
 import org.australis.cluster.metadata.PartitionId;
 import org.australis.core.AustralisException;
@@ -281,8 +282,10 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
                 MissingInput.Cause.ABSENT,
                 stream -> stream.getCommittedFrontier() < span.to()
                         && !stream.isReceived(Math.max(span.from(), stream.getCommittedFrontier()), span.to()));
-        if (key.outdated() && absent.isEmpty()) {
-            return describeUnknownStreams();
+        // Beyond a fence there may be streams that the consumer does not know, and that another replica reads.
+        if (span.to() > getStableLimit()) {
+            return Stream.concat(absent.stream(), describeUnknownStreams().stream())
+                    .toList();
         }
         return absent.isEmpty()
                 ? describeStreams(MissingInput.Cause.UNCOMMITTED, stream -> stream.getCommittedFrontier() < span.to())
