@@ -1,14 +1,11 @@
 package org.australis.dpc;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.WorkMeter;
 import org.australis.protocol.feed.FeedState;
-import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.OriginTimeline;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,22 +15,10 @@ import org.slf4j.LoggerFactory;
  * Delay, process, correct. With no failure only the stable lane runs. At a missed deadline it is forked into a tentative
  * lane, which answers from whatever has arrived. Tentative output over complete input is not computed again: it is confirmed
  * when its input commits. The stable lane computes only the other spans, in the background.
- *
- * <table>
- * <caption>How the stable frontier passes a span, once the span's input is stable</caption>
- * <tr><th>The span is<th>Work<th>Afterwards
- * <tr><td>in {@link UnconfirmedOutput}<td>{@code CONFIRM}<td>The stable lane skips it. At the tentative lane's cursor, that lane becomes the stable lane.
- * <tr><td>old, under {@link Backlog#SKIP}<td>none<td>The stable lane skips it, and consumers fetch it.
- * <tr><td>any other<td>{@code STABLE}<td>At the tentative lane's cursor, that lane is discarded.
- * </table>
- *
- * <p>Invariants: the stable lane's output frontier is the stable frontier, and it reads only stable input. A lane is
- * forked or skipped only while no step uses its program. No live lane waits for a background step of another lane.
+ * {@link Lanes} has the transitions. This class runs their steps and revisions.
  */
 public final class Fragment {
     private static final Logger LOG = LoggerFactory.getLogger(Fragment.class);
-
-    private static final long BLOCKED_NANOS = Timestamps.SECOND;
 
     /** What the stable lane does with input that is no longer live. */
     public enum Backlog {
@@ -47,26 +32,15 @@ public final class Fragment {
     private final FragmentProgram program;
     private final SUnion union;
     private final OriginTimeline timeline;
-    private final LatenessDetector lateness;
+
     private final Backlog backlog;
     private final FragmentOutput output;
-    private final LiveInput liveInput;
+    private final Lanes lanes;
     private final WorkScheduler turns;
     private final StepRunner runner;
     private final Reviser reviser;
     private final WakeupTimer revisionTimer;
     private final SUnion.Listener listener = new UnionListener();
-    private final List<Runnable> stateWaiters = new ArrayList<>();
-    private Lane stableLane;
-    private @Nullable Lane tentativeLane;
-    private UnconfirmedOutput unconfirmed;
-    private long lastStableAdvanceNanos;
-    /** Since when the tentative lane's steps have read only input that is no longer live. */
-    private long lateSinceNanos;
-
-    /** Under {@link Backlog#SKIP}, whether the stable lane has skipped input since the tentative lane was forked. */
-    private boolean isSkipping;
-
     private boolean closed;
 
     public Fragment(
@@ -80,24 +54,23 @@ public final class Fragment {
         this.environment = environment;
         this.program = program;
         this.union = union;
-        this.stableLane = stableLane;
+
         this.backlog = backlog;
         this.output = output;
         meter = resources.meter();
-        liveInput = new LiveInput(environment.clock(), program, union);
+
         turns = new WorkScheduler(environment, resources, union, new WorkSource());
         runner = new StepRunner(environment, resources, this::startDueRevision);
         timeline = union.getTimeline();
-        lateness = new LatenessDetector(environment.clock(), timeline);
+
         reviser = new Reviser(program.lookback(), timeline);
         revisionTimer = new WakeupTimer(environment, this::startDueRevision);
-        unconfirmed = new UnconfirmedOutput(program);
-        lastStableAdvanceNanos = environment.clock().monotonicNanos();
+        lanes = new Lanes(environment, program, union, stableLane, backlog, output, runner, reviser);
     }
 
     public void start() {
-        if (backlog == Backlog.SKIP && stableLane.getOutputFrontier() < timeline.getLiveFrom()) {
-            liveInput.skipOlderInput();
+        if (backlog == Backlog.SKIP && lanes.getStableLane().getOutputFrontier() < timeline.getLiveFrom()) {
+            lanes.getLiveInput().skipOlderInput();
         }
         union.addListener(listener);
         scheduleWork();
@@ -105,25 +78,25 @@ public final class Fragment {
 
     /** Returns STABLE, TENTATIVE or CORRECTING. */
     public FeedState getState() {
-        if (tentativeLane == null) {
+        if (!lanes.isTentative()) {
             return FeedState.STABLE;
         }
-        return isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING;
+        return lanes.isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING;
     }
 
     public Lane getStableLane() {
-        return stableLane;
+        return lanes.getStableLane();
     }
 
     /** Runs {@code task} as soon as the stable lane is idle and {@link Lane#hasUsableState}, or after {@link #close}. */
     public void runWithStableState(Runnable task) {
-        stateWaiters.add(task);
+        lanes.getStateWaiters().add(task);
         scheduleWork();
     }
 
     /** Returns whether a worker uses the stable lane's program. Its state is unusable meanwhile, and after {@link #close}. */
     public boolean isStepRunning() {
-        return !runner.isIdle(stableLane);
+        return !runner.isIdle(lanes.getStableLane());
     }
 
     /** Returns whether this fragment or one before it {@link #isOverloaded}. */
@@ -133,44 +106,46 @@ public final class Fragment {
 
     /** Returns whether live input is older than half of the deadline, and waits only for processing time. */
     public boolean isOverloaded() {
-        return union.isLagging(getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
-                && (!runner.isIdle(getLiveLane()) || findLiveWork() != null);
+        return union.isLagging(lanes.getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
+                && (!runner.isIdle(lanes.getLiveLane()) || lanes.findLiveWork() != null);
     }
 
     /** Returns whether input was absent from the newest tentative step. */
     public boolean lacksCurrentInput() {
-        return tentativeLane != null && tentativeLane.lacksCurrentInput();
+        return lanes.isTentative() && lanes.getLiveLane().lacksCurrentInput();
     }
 
     /** Returns whether the output that follows the stable frontier only waits to be confirmed, so that there is nothing to replay. */
     public boolean awaitsConfirmation() {
-        return unconfirmed.findAt(stableLane.getOutputFrontier()) != null;
+        return lanes.getUnconfirmed().findAt(lanes.getStableLane().getOutputFrontier()) != null;
     }
 
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
     public void poll() {
-        if (stableLane.getCursor() < union.getStableFrontier()) {
+        if (lanes.getStableLane().getCursor() < union.getStableFrontier()) {
             scheduleWork();
         }
     }
 
     /** Returns whether no output is produced although input arrives: a step outlasts the deadline, or the tentative lane has failed. */
     public boolean isOutputSuspended() {
-        if (runner.getBusyNanos(getLiveLane()) > timeline.getDeadlineNanos()) {
+        if (runner.getBusyNanos(lanes.getLiveLane()) > timeline.getDeadlineNanos()) {
             return true;
         }
-        return tentativeLane == null
-                && liveInput.findMinTentativeStart(stableLane.getOutputFrontier()) > stableLane.getOutputFrontier()
-                && timeline.getOverdueFrontier() > stableLane.getOutputFrontier();
+        return !lanes.isTentative()
+                && lanes.getLiveInput()
+                                .findMinTentativeStart(lanes.getStableLane().getOutputFrontier())
+                        > lanes.getStableLane().getOutputFrontier()
+                && timeline.getOverdueFrontier() > lanes.getStableLane().getOutputFrontier();
     }
 
     /** Returns the time before which no lane reads input. */
     public long getOldestCursor() {
         Reviser.Revision revision = reviser.getRevision();
         long cursor = revision == null
-                ? stableLane.getCursor()
-                : Math.min(stableLane.getCursor(), revision.lane().getCursor());
-        return tentativeLane == null ? cursor : Math.min(cursor, tentativeLane.getCursor());
+                ? lanes.getStableLane().getCursor()
+                : Math.min(lanes.getStableLane().getCursor(), revision.lane().getCursor());
+        return Math.min(cursor, lanes.getLiveLane().getCursor());
     }
 
     /** Returns the time that foreground steps have taken on the event loop since the last call. */
@@ -184,8 +159,8 @@ public final class Fragment {
         runner.cancel();
         revisionTimer.cancel();
         union.removeListener(listener);
-        stateWaiters.forEach(environment.scheduler()::execute);
-        stateWaiters.clear();
+        lanes.getStateWaiters().forEach(environment.scheduler()::execute);
+        lanes.getStateWaiters().clear();
     }
 
     private final class UnionListener implements SUnion.Listener {
@@ -196,9 +171,9 @@ public final class Fragment {
 
         @Override
         public void onInputChange(Span span, long originNanos) {
-            if (tentativeLane != null && span.from() < tentativeLane.getReadFrontier()) {
-                long to = Math.min(span.to(), tentativeLane.getReadFrontier());
-                unconfirmed.recordChange(span.from(), to);
+            if (lanes.isTentative() && span.from() < lanes.getLiveLane().getReadFrontier()) {
+                long to = Math.min(span.to(), lanes.getLiveLane().getReadFrontier());
+                lanes.getUnconfirmed().recordChange(span.from(), to);
                 reviser.recordChange(
                         new Span(span.from(), to),
                         originNanos,
@@ -212,55 +187,26 @@ public final class Fragment {
         if (closed) {
             return;
         }
-        if (backlog == Backlog.SKIP && runner.isIdle(stableLane)) {
-            skipBacklog();
+        if (backlog == Backlog.SKIP && runner.isIdle(lanes.getStableLane())) {
+            lanes.skipBacklog();
         }
-        while (!closed && !stateWaiters.isEmpty() && runner.isIdle(stableLane) && stableLane.hasUsableState()) {
-            stateWaiters.removeFirst().run();
+        while (!closed
+                && !lanes.getStateWaiters().isEmpty()
+                && runner.isIdle(lanes.getStableLane())
+                && lanes.getStableLane().hasUsableState()) {
+            lanes.getStateWaiters().removeFirst().run();
         }
         turns.scheduleTurns();
-    }
-
-    /** Once the stable lane has skipped input, it computes nothing that the tentative lane has passed. */
-    private void skipBacklog() {
-        long frontier = liveInput.getLiveFrom();
-        if (tentativeLane != null) {
-            isSkipping |= stableLane.getOutputFrontier() < Math.min(frontier, tentativeLane.getOutputFrontier());
-            frontier = isSkipping ? Math.max(frontier, tentativeLane.getOutputFrontier()) : frontier;
-        }
-        frontier = Math.min(frontier, findStableStepLimit());
-        if (frontier > stableLane.getOutputFrontier()) {
-            stableLane.skipOutputTo(frontier);
-            onStableAdvance();
-            output.announceSkippedBacklog(frontier);
-        }
-    }
-
-    /** Returns the work that extends the newest output, if input allows any. */
-    private @Nullable Work findLiveWork() {
-        long stableFrontier = stableLane.getOutputFrontier();
-        boolean isLate = lateness.isLate(stableFrontier, tentativeLane != null);
-        if (tentativeLane != null) {
-            if (isLate && union.getTentativeFrontier() > tentativeLane.getOutputFrontier()) {
-                return Work.TENTATIVE;
-            }
-            return backlog == Backlog.SKIP && !isSkipping && canStepStableLane() ? Work.STABLE : null;
-        }
-        if (canStepStableLane()
-                && (stableFrontier >= liveInput.getLiveFrom()
-                        || (isLate && liveInput.isWithinLookback(stableFrontier)))) {
-            return Work.STABLE;
-        }
-        return isLate && union.getTentativeFrontier() > liveInput.findMinTentativeStart(stableFrontier)
-                ? Work.FORK
-                : null;
     }
 
     /** A revision of backlog that has reached live input could never catch up with the tentative lane in the background. */
     private boolean hasRevision(boolean isLive) {
         Reviser.Revision revision = reviser.getRevision();
         return revision != null
-                && isLive == (revision.isLive() || revision.lane().getCursor() >= liveInput.getLiveFrom());
+                && isLive
+                        == (revision.isLive()
+                                || revision.lane().getCursor()
+                                        >= lanes.getLiveInput().getLiveFrom());
     }
 
     private final class WorkSource implements WorkScheduler.Source {
@@ -269,16 +215,12 @@ public final class Fragment {
             if (closed || runner.isBusy(false)) {
                 return null;
             }
-            if (tentativeLane != null && canConfirm() && runner.isIdle(stableLane)) {
+            if (lanes.isTentative() && lanes.canConfirm() && runner.isIdle(lanes.getStableLane())) {
                 return Work.CONFIRM;
             }
-            Work work = findLiveWork();
+            Work work = lanes.findLiveWork();
             work = work == null && hasRevision(true) ? Work.REVISION : work;
-            return work != null
-                            && (runner.isIdle(getLane(work))
-                                    || (work == Work.FORK && !stableLane.needsFork(findTentativeStart())))
-                    ? work
-                    : null;
+            return work != null && (work == Work.FORK ? lanes.canFork() : runner.isIdle(getLane(work))) ? work : null;
         }
 
         @Override
@@ -286,16 +228,16 @@ public final class Fragment {
             if (closed || runner.isBusy(true)) {
                 return null;
             }
-            Work work = canStepStableLane() ? Work.STABLE : hasRevision(false) ? Work.REVISION : null;
+            Work work = lanes.canStepStableLane() ? Work.STABLE : hasRevision(false) ? Work.REVISION : null;
             if (work == null || !runner.isIdle(getLane(work))) {
                 return null;
             }
-            Work liveWork = findLiveWork();
+            Work liveWork = lanes.findLiveWork();
             if (liveWork == Work.STABLE || liveWork == Work.FORK) {
                 return null;
             }
             Lane lane = getLane(work);
-            if ((tentativeLane != null && lane.sharesProgramWith(tentativeLane))
+            if ((lanes.isTentative() && lane.sharesProgramWith(lanes.getLiveLane()))
                     || (hasRevision(true) && lane.sharesProgramWith(getLane(Work.REVISION)))) {
                 try {
                     lane.separateProgram();
@@ -314,7 +256,7 @@ public final class Fragment {
 
         @Override
         public long getBackgroundOrder() {
-            return stableLane.getCursor();
+            return lanes.getStableLane().getCursor();
         }
 
         @Override
@@ -322,10 +264,13 @@ public final class Fragment {
             LaneListener laneListener = new LaneListener(work, getLane(work));
             try {
                 switch (work) {
-                    case CONFIRM -> confirmOutput();
-                    case FORK -> forkTentativeLane();
+                    case CONFIRM -> lanes.confirmOutput();
+                    case FORK -> {
+                        lanes.forkTentativeLane();
+                        scheduleRevisionCheck();
+                    }
                     case TENTATIVE -> {
-                        if (!trySkipToLiveEdge()) {
+                        if (!lanes.trySkipToLiveEdge()) {
                             laneListener.startStep(backgroundSlot);
                         }
                     }
@@ -364,7 +309,7 @@ public final class Fragment {
             long spanEnd = timeline.findSpanEnd(
                     lane.getOutputFrontier(), environment.clock().monotonicNanos());
             long limit = switch (work) {
-                case STABLE -> Math.min(findStableStepLimit(), spanEnd);
+                case STABLE -> Math.min(lanes.findStableStepLimit(), spanEnd);
                 case TENTATIVE -> Math.min(union.getTentativeFrontier(), spanEnd);
                 default -> findRevisionLimit();
             };
@@ -382,14 +327,14 @@ public final class Fragment {
                 output.emit(bucket, originNanos, work == Work.REVISION);
             }
             if (work == Work.STABLE) {
-                onStableAdvance();
+                lanes.onStableAdvance();
                 return;
             }
             reviser.recordStep(lane, now);
             if (work == Work.REVISION) {
                 finishRevision();
             } else if (bucket != null) {
-                unconfirmed.recordOutput(bucket);
+                lanes.getUnconfirmed().recordOutput(bucket);
             }
         }
 
@@ -410,137 +355,24 @@ public final class Fragment {
                 reviser.finishRevision(environment.clock().monotonicNanos());
                 scheduleRevisionCheck();
             } else {
-                liveInput.recordFailedStep(lane.getReadFrontier());
-                discardTentativeLane();
+                lanes.getLiveInput().recordFailedStep(lane.getReadFrontier());
+                lanes.discardTentativeLane();
             }
         }
-    }
-
-    private Lane getLiveLane() {
-        return tentativeLane != null ? tentativeLane : stableLane;
     }
 
     private Lane getLane(Work work) {
         return switch (work) {
-            case STABLE, CONFIRM, FORK -> stableLane;
-            case TENTATIVE -> Objects.requireNonNull(tentativeLane);
+            case STABLE, CONFIRM, FORK -> lanes.getStableLane();
+            case TENTATIVE -> lanes.getLiveLane();
             case REVISION -> Objects.requireNonNull(reviser.getRevision()).lane();
         };
-    }
-
-    /** The stable lane stops where output can be confirmed, unless the input is not about to become stable up to its end. */
-    private long findStableStepLimit() {
-        UnconfirmedOutput.Entry next = unconfirmed.findFirstFrom(stableLane.getOutputFrontier());
-        boolean isConfirmable = next != null
-                && (next.to() <= union.getStableFrontier()
-                        || (union.getStableAgeNanos() <= BLOCKED_NANOS
-                                && !union.getInput().isWaitingForReader()));
-        return next != null && isConfirmable
-                ? Math.min(union.getStableFrontier(), next.from())
-                : union.getStableFrontier();
-    }
-
-    private boolean canStepStableLane() {
-        return findStableStepLimit() > stableLane.getOutputFrontier()
-                || (stableLane.getCursor() < Math.min(union.getStableFrontier(), stableLane.getOutputFrontier())
-                        && (!stateWaiters.isEmpty() || union.getInput().isWaitingForReader()));
-    }
-
-    private boolean isStableStateAwaited() {
-        return !stateWaiters.isEmpty() && !stableLane.hasUsableState();
-    }
-
-    private boolean canConfirm() {
-        UnconfirmedOutput.Entry next = unconfirmed.findAt(stableLane.getOutputFrontier());
-        return next != null && next.to() <= union.getStableFrontier() && !isStableStateAwaited();
-    }
-
-    private void confirmOutput() {
-        UnconfirmedOutput.Entry entry =
-                Objects.requireNonNull(unconfirmed.findFirstFrom(stableLane.getOutputFrontier()));
-        Lane lane = Objects.requireNonNull(tentativeLane);
-        unconfirmed.removeFirst();
-        if (output.confirm(new Span(entry.from(), entry.to()), entry.digests())) {
-            if (lane.getCursor() == entry.to()) {
-                stableLane = lane;
-            } else {
-                stableLane.skipOutputTo(entry.to());
-            }
-            onStableAdvance();
-        }
-    }
-
-    private void onStableAdvance() {
-        lastStableAdvanceNanos = environment.clock().monotonicNanos();
-        if (tentativeLane != null && stableLane.getOutputFrontier() >= tentativeLane.getOutputFrontier()) {
-            discardTentativeLane();
-        }
-    }
-
-    private void discardTentativeLane() {
-        runner.abandonStep(getLiveLane());
-        if (reviser.getRevision() != null) {
-            runner.abandonStep(getLane(Work.REVISION));
-        }
-        tentativeLane = null;
-        isSkipping = false;
-        unconfirmed = new UnconfirmedOutput(program);
-        reviser.clear();
-    }
-
-    private boolean isStableLaneBlocked() {
-        return !canStepStableLane()
-                && !canConfirm()
-                && !union.isReceivingBacklog()
-                && environment.clock().monotonicNanos() - lastStableAdvanceNanos > BLOCKED_NANOS;
-    }
-
-    private long findTentativeStart() {
-        return liveInput.findTentativeStart(stableLane.getOutputFrontier());
-    }
-
-    private void forkTentativeLane() {
-        long outputFrom = findTentativeStart();
-        tentativeLane = tryBranch(stableLane, outputFrom);
-        lateSinceNanos = Long.MAX_VALUE;
-        if (tentativeLane != null && backlog == Backlog.PROCESS && stableLane.getOutputFrontier() < outputFrom) {
-            reviser.recordChange(
-                    new Span(stableLane.getOutputFrontier(), outputFrom),
-                    OriginTimeline.NO_ORIGIN,
-                    environment.clock().monotonicNanos());
-            scheduleRevisionCheck();
-        }
-    }
-
-    /** Leaves to the stable lane what an overloaded tentative lane has fallen behind on, since that output is late in any case. */
-    private boolean trySkipToLiveEdge() {
-        Lane lane = getLiveLane();
-        long now = environment.clock().monotonicNanos();
-        long edge = Math.min(timeline.getOverdueFrontier(), union.getTentativeFrontier());
-        lateSinceNanos =
-                lane.getOutputFrontier() >= timeline.getLiveFrom() ? Long.MAX_VALUE : Math.min(lateSinceNanos, now);
-        if (now - timeline.getDeadlineNanos() < lateSinceNanos
-                || edge <= lane.getOutputFrontier()
-                || lane.needsFork(edge)) {
-            return false;
-        }
-
-        lane.skipOutputTo(edge);
-        return true;
-    }
-
-    /** As {@link Lane#branch}, but returns null if that needs a state that a step is using. */
-    private @Nullable Lane tryBranch(Lane base, long outputFrom) {
-        if (runner.isIdle(base)) {
-            return base.branch(outputFrom);
-        }
-        return base.needsFork(outputFrom) ? null : base.branchIndependently(outputFrom);
     }
 
     private long findRevisionLimit() {
         return Math.min(
                 Objects.requireNonNull(reviser.getRevision()).end(),
-                Objects.requireNonNull(tentativeLane).getOutputFrontier());
+                lanes.getLiveLane().getOutputFrontier());
     }
 
     /** Ends the revision if it has reached its limit, and returns whether so. */
@@ -549,11 +381,8 @@ public final class Fragment {
         Lane lane = revision.lane();
         boolean isFinished = lane.getOutputFrontier() >= findRevisionLimit();
         if (isFinished) {
-            if (lane.getOutputFrontier() == getLiveLane().getOutputFrontier()) {
-                // The earlier output proves nothing about the state of this lane.
-                unconfirmed.recordChange(revision.change().from(), lane.getOutputFrontier());
-                runner.abandonStep(getLiveLane());
-                tentativeLane = lane;
+            if (lane.getOutputFrontier() == lanes.getLiveLane().getOutputFrontier()) {
+                lanes.adoptRevision(revision);
             }
             reviser.finishRevision(environment.clock().monotonicNanos());
         }
@@ -583,11 +412,15 @@ public final class Fragment {
         long now = environment.clock().monotonicNanos();
         boolean isPostponed = reviser.hasPendingChanges() && isBusy();
         if (reviser.hasPendingChanges()) {
-            reviser.expireChanges(now, union.getStableFrontier(), stableLane.getOutputFrontier());
+            reviser.expireChanges(
+                    now, union.getStableFrontier(), lanes.getStableLane().getOutputFrontier());
             Reviser.Revision previous = reviser.getRevision();
             if (!isPostponed) {
                 reviser.startDueRevision(
-                        now, stableLane, () -> lacksCurrentInput() && isStableLaneBlocked(), this::tryBranch);
+                        now,
+                        lanes.getStableLane(),
+                        () -> lacksCurrentInput() && lanes.isStableLaneBlocked(),
+                        lanes::tryBranch);
             }
             if (previous != null && !previous.equals(reviser.getRevision())) {
                 runner.abandonStep(previous.lane());
