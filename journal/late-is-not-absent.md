@@ -39,6 +39,9 @@ The bound at 70% is 96 s for the pause, and about 65 s for one core. Revisions a
 - **Late scans each copied their input.** A late lane's step ends at a quarter of its lag, so each scan chose another span and missed the cache of
   concatenated rows. Reading took 61 of 400 samples a second, against 9 when healthy. With aligned spans it takes 20.
 - **The commit window was a wrong guess.** With a minimum of 1 MiB instead of 8 KiB, the backlog committed no sooner.
+- **Electing no replica to redo output that only awaits confirmation** would save about 100 copies of state after a disk stall. With small spools it made 14 more of 3,200 seeds
+  miss the correction bound, so it was reverted.
+- **A version beyond a fence looked complete**, although it lacked the sites that had just been added, and replaced one that had them. It now names unknown streams as absent.
 - **A recovery has no single bottleneck.** Of 4 cores, live work took 2.7, replay 0.45, more garbage collection 0.35, and polls, confirmations and spool writes 0.15 each.
 - **A new member answered that rows were trimmed when it had not copied them yet.** With all members new, a query was recomputed with a gap (seed 1849 at
   that commit). A refusal now says whether it is final.

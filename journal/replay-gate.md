@@ -29,3 +29,16 @@ The profiler and the cheaper confirmation are part of that difference; they were
 
 The older pacer, which pauses a background thread that had to wait for a core, looked redundant. Without it, a 40 s storm had 7,213, 1,561 and 28,319 late rows on three
 machines, against 282, 54,624 and 609 with it. That decides nothing, so it stays.
+
+## The first seconds after healing
+
+What remains is late in the first 2 to 8 s, in all query families, and varies a hundredfold between runs. These did not cure it, in 40 s storms on the same machines:
+
+| Attempt | Late rows |
+|---|---|
+| None | 647; 1,940; 5,180 |
+| A slow start of the transfer to the remote ingest member, halved while the gate is closed | 41,163; 71,448; 2,129 |
+| Heaps of 768 MiB instead of 256, against full collections of 300 to 600 ms | 1,454; 9,707; 16,362 |
+| G1 instead of the serial collector | 4,099; 5,007 |
+
+With 36 nodes and 400,000 rows/s on a machine that also ran other work, a 60 s storm had 1,783 late rows, all due in the first 5 s after healing. The worst took 27.7 s, and the correction 38 s.

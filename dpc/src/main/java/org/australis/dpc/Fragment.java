@@ -115,11 +115,6 @@ public final class Fragment {
         return lanes.isTentative() && lanes.getLiveLane().lacksCurrentInput();
     }
 
-    /** Returns whether the output that follows the stable frontier only waits to be confirmed, so that there is nothing to replay. */
-    public boolean awaitsConfirmation() {
-        return lanes.getUnconfirmed().findAt(lanes.getStableLane().getOutputFrontier()) != null;
-    }
-
     /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
     public void poll() {
         if (lanes.getStableLane().getCursor() < union.getStableFrontier()) {

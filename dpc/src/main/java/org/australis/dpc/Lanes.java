@@ -166,8 +166,11 @@ final class Lanes {
     }
 
     boolean canConfirm() {
-        UnconfirmedOutput.Entry next = unconfirmed.findAt(stableLane.getOutputFrontier());
-        return next != null && next.to() <= union.getStableFrontier() && !isStableStateAwaited();
+        UnconfirmedOutput.Entry next = unconfirmed.findFirstFrom(stableLane.getOutputFrontier());
+        return next != null
+                && next.from() == stableLane.getOutputFrontier()
+                && next.to() <= union.getStableFrontier()
+                && !isStableStateAwaited();
     }
 
     void confirmOutput() {

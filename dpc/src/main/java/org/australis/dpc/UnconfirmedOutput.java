@@ -69,13 +69,6 @@ final class UnconfirmedOutput {
         return entries.isEmpty() ? null : entries.getFirst();
     }
 
-    /** Like {@link #findFirstFrom}, but returns only a span that begins at {@code time}. */
-    @Nullable
-    Entry findAt(long time) {
-        Entry first = findFirstFrom(time);
-        return first != null && first.from() == time ? first : null;
-    }
-
     void removeFirst() {
         entries.removeFirst();
     }

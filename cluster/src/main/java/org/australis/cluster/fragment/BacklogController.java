@@ -1,7 +1,6 @@
 package org.australis.cluster.fragment;
 
 import org.australis.core.time.Timestamps;
-import org.australis.dpc.Fragment;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -51,20 +50,21 @@ final class BacklogController {
     /**
      * Adapts to the replica's progress.
      *
+     * @param newCursor the cursor of the stable lane
      * @param newLiveFrontier the end of the newest output
+     * @param lacksInput whether input was absent from that output's own span
      */
-    void update(Fragment fragment, long newLiveFrontier, boolean isStalled) {
+    void update(long newCursor, long newLiveFrontier, boolean isStalled, boolean lacksInput) {
         long now = endpoint.monotonicNanos();
-        cursor = fragment.getStableLane().getOutputFrontier();
+        cursor = newCursor;
         liveFrontier = newLiveFrontier;
         isBehind = liveFrontier > cursor || inputs.hasUnstableInput();
-        boolean awaitsConfirmation = fragment.awaitsConfirmation() && !role.isFarBehind(now);
-        if ((!isBehind || awaitsConfirmation) && !isStalled) {
+        if (!isBehind && !isStalled) {
             role.recordCurrent(now);
         } else if (needsPeerReports()) {
             role.update(createReport(), now);
         }
-        if (postponesFetches != role.postponesFetches(isStalled || fragment.lacksCurrentInput())) {
+        if (postponesFetches != role.postponesFetches(isStalled || lacksInput)) {
             postponesFetches = !postponesFetches;
             inputs.setFetchPostponed(postponesFetches);
         }
@@ -84,7 +84,7 @@ final class BacklogController {
                     now - lastRedoNanos < MIN_BLOCKED_NANOS ? REDO_QUOTA_FACTOR * quotaBytes : quotaBytes;
             inputs.applyQuota(role.isStandby() ? quotaBytes / STANDBY_QUOTA_DIVISOR : activeQuotaBytes, neededFrom);
         } else if (isBehind) {
-            inputs.applyQuota(quotaBytes, awaitsConfirmation ? neededFrom : Timestamps.BEGINNING);
+            inputs.applyQuota(quotaBytes, Timestamps.BEGINNING);
         }
     }
 

@@ -549,7 +549,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             long liveFrontier = getOutputs().getFirst().getLiveFrontier();
             correction.recordFrontiers(endpoint.monotonicNanos(), getStableFrontier(), liveFrontier);
             try {
-                backlog.update(fragment, liveFrontier, !stalledOn.isEmpty());
+                backlog.update(getStableFrontier(), liveFrontier, !stalledOn.isEmpty(), fragment.lacksCurrentInput());
                 inputs.trim(fragment.getOldestCursor());
                 fragment.poll();
             } catch (UncheckedIOException | AustralisException exception) {
