@@ -19,10 +19,14 @@
     <module>engine</module>
     <module>sql</module>
     <module>protocol</module>
-    <module>dpc</module>
+    <module>transport</module>
     <module>runtime</module>
+    <module>dataflow-exchange</module>
     <module>client</module>
-    <module>cluster</module>
+    <module>catalog</module>
+    <module>ingest</module>
+    <module>dataflow</module>
+    <module>node</module>
     <module>server</module>
     <module>connectors</module>
     <module>lab</module>
@@ -164,6 +168,10 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+          <configuration>
+            <!-- Maven resolves the test jars of other modules even when maven.test.skip is set. -->
+            <skip>false</skip>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>

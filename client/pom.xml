@@ -11,12 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>org.australis</groupId>
-      <artifactId>australis-protocol</artifactId>
+      <artifactId>australis-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.australis</groupId>
-      <artifactId>australis-runtime</artifactId>
+      <artifactId>australis-dataflow-exchange</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -52,6 +52,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
 | [memory-quotas](memory-quotas.md) | Memory quotas |
 | [mergeable-aggregates](mergeable-aggregates.md) | Variances, ARG_MAX and ARRAY_AGG that do not depend on order |
+| [module-layout](module-layout.md) | Modules by concept |
 | [new-user-trial](new-user-trial.md) | New-user trial |
 | [node-heap](node-heap.md) | A node's heap of 256 MiB |
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |

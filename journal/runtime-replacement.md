@@ -21,8 +21,7 @@ nothing would have been measured meanwhile. So each step replaces one layer, kee
 | 7. [One revision rule](late-is-not-absent.md), [incomparable versions](incomparable-versions.md) at the subscriber, and [forks](fork-and-rejoin.md) in one fragment | built, but stages still choose between versions by weight | The hedge for lag, the revision pacer, the wait after healing |
 | 8. Replay in slices; membership in the stream | planned | The redo election, restarts of inputs, the pause filler |
 
-Step 4 must precede 6, and 5 must precede 8. The modules are divided when their content is final: `transport` in step 4, `log` and `ingest`
-in 5, `dataflow` in 6.
+Step 4 must precede 6, and 5 must precede 8. The [modules](module-layout.md) are already divided; `log` comes with step 5.
 
 ## Interfaces
 

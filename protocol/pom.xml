@@ -7,18 +7,12 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>australis-protocol</artifactId>
-  <description>Sessions, feeds and the messages that nodes and clients share.</description>
+  <description>The messages and value types that nodes and clients share.</description>
   <dependencies>
     <dependency>
       <groupId>org.australis</groupId>
       <artifactId>australis-core</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.australis</groupId>
-      <artifactId>australis-testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

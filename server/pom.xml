@@ -11,12 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>org.australis</groupId>
-      <artifactId>australis-cluster</artifactId>
+      <artifactId>australis-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>org.australis</groupId>
-      <artifactId>australis-client</artifactId>
+      <artifactId>australis-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

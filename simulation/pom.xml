@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>org.australis</groupId>
-      <artifactId>australis-cluster</artifactId>
+      <artifactId>australis-testkit</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -21,12 +21,7 @@
     </dependency>
     <dependency>
       <groupId>org.australis</groupId>
-      <artifactId>australis-testkit</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.australis</groupId>
-      <artifactId>australis-sql</artifactId>
+      <artifactId>australis-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

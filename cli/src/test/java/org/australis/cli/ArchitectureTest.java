@@ -4,12 +4,14 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.Slice;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -26,8 +28,11 @@ class ArchitectureTest {
         "org.australis.core..",
         "org.australis.engine..",
         "org.australis.protocol..",
-        "org.australis.dpc..",
-        "org.australis.cluster..",
+        "org.australis.transport..",
+        "org.australis.catalog..",
+        "org.australis.ingest..",
+        "org.australis.dataflow..",
+        "org.australis.node..",
         "org.australis.client.admin..",
         "org.australis.client.source..",
         "org.australis.client.subscriber.."
@@ -58,30 +63,43 @@ class ArchitectureTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ':', textBlock = """
-            core       : core
-            engine     : core engine
-            sql        : core engine sql
-            protocol   : core protocol
-            dpc        : core engine protocol dpc
-            runtime    : core protocol runtime
-            client     : core protocol runtime client
-            cluster    : core engine sql protocol dpc cluster
-            server     : core protocol runtime client cluster server
-            connectors : core engine sql protocol runtime client connectors
-            lab        : core engine sql protocol runtime client lab
-            cli        : core engine sql protocol runtime client server connectors lab simulation cli
+            core              : core
+            engine            : core engine
+            sql               : core engine sql
+            protocol          : core protocol
+            transport         : core protocol transport
+            runtime           : core protocol runtime
+            dataflow-exchange : core protocol transport dataflow-exchange
+            client            : core protocol transport runtime dataflow-exchange client
+            catalog           : core engine protocol transport catalog
+            ingest            : core engine protocol transport catalog ingest
+            dataflow          : core engine protocol transport catalog ingest dataflow-exchange dataflow
+            node              : core engine sql protocol transport catalog ingest dataflow-exchange dataflow node
+            server            : core protocol transport runtime client catalog ingest dataflow node server
+            connectors        : core engine sql protocol runtime client connectors
+            lab               : core engine sql protocol runtime client lab
+            cli               : core engine sql protocol runtime client server connectors lab simulation cli
             """)
     void dependenciesPointDownward(String module, String allowedModules) {
         List<String> allowed = List.of(allowedModules.split(" "));
         classes()
-                .that()
-                .resideInAPackage("org.australis." + module + "..")
+                .that(describe(
+                        "are in " + module, (JavaClass type) -> findModule(type).equals(module)))
                 .should()
-                .onlyDependOnClassesThat(describe("are outside Australis or in " + allowed, (JavaClass target) -> {
-                    String name = target.getBaseComponentType().getName();
-                    return !name.startsWith("org.australis.") || allowed.contains(name.split("\\.", -1)[2]);
-                }))
-                .allowEmptyShould(true)
+                .onlyDependOnClassesThat(describe(
+                        "are outside Australis or in " + allowed,
+                        (JavaClass target) -> findModule(target).isEmpty() || allowed.contains(findModule(target))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void dataflowPackagesFormNoCycle() {
+        slices().matching("org.australis.(**)")
+                .that(describe(
+                        "are in the dataflow",
+                        (Slice slice) -> slice.getNamePart(1).startsWith("dataflow")))
+                .should()
+                .beFreeOfCycles()
                 .check(CLASSES);
     }
 
@@ -133,5 +151,14 @@ class ArchitectureTest {
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.calcite..")
                 .check(CLASSES);
+    }
+
+    /** Returns the Maven module of {@code type}, or empty if it is outside Australis. */
+    private static String findModule(JavaClass type) {
+        String name = type.getBaseComponentType().getName();
+        if (name.startsWith("org.australis.dataflow.feed.") || name.startsWith("org.australis.dataflow.exchange.")) {
+            return "dataflow-exchange";
+        }
+        return name.startsWith("org.australis.") ? name.split("\\.", -1)[2] : "";
     }
 }

@@ -12,8 +12,6 @@ import org.australis.core.batch.Batch;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Environment;
 import org.australis.core.schema.TableDefinition;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.Endpoints;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
@@ -25,6 +23,8 @@ import org.australis.protocol.security.Role;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.runtime.security.SecretFiles;
+import org.australis.transport.Endpoint;
+import org.australis.transport.Endpoints;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until

@@ -6,7 +6,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
-import org.australis.protocol.admin.Futures;
+import org.australis.core.io.Futures;
 import org.australis.runtime.ProcessEnvironment;
 
 /** Lets other threads wait for a client's event loop. */

@@ -10,11 +10,11 @@ import org.australis.client.source.SourceJournal;
 import org.australis.client.source.SourceSender;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
 import org.australis.runtime.LockedStorage;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** Sends segments to one table, and resends each until it is acknowledged. Thread-safe. */

@@ -4,7 +4,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
-import org.australis.protocol.admin.Futures;
+import org.australis.core.io.Futures;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what a source has outstanding, and blocks its callers at the limits. Thread-safe. */

@@ -10,8 +10,8 @@ import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,9 +4,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.QuerySubscription;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
+import org.australis.core.io.Futures;
 import org.australis.runtime.ProcessEnvironment;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /** The thread-safe handle of a subscription that has a listener. */

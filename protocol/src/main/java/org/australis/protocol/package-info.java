@@ -1,2 +1,2 @@
-/** Sessions, feeds and the messages that nodes and clients share. */
+/** The messages and value types that nodes and clients share. The client API exposes some, so their names are fixed. */
 package org.australis.protocol;

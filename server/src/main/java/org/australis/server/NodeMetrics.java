@@ -17,17 +17,17 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import org.australis.cluster.ClusterNode;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.lane.WorkMeter;
+import org.australis.node.ClusterNode;
 import org.australis.protocol.admin.ClusterStatus;
-import org.australis.protocol.admin.WorkMeter;
-import org.australis.protocol.session.LinkStatistics;
-import org.australis.protocol.session.TrafficClass;
 import org.australis.runtime.LoopQueue;
 import org.australis.runtime.LoopStatistics;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.runtime.StorageStatistics;
+import org.australis.transport.session.LinkStatistics;
+import org.australis.transport.session.TrafficClass;
 
 /** The metrics of one node. A scrape sends nothing to other nodes, so it works during a split. */
 final class NodeMetrics {

@@ -6,11 +6,9 @@ import java.util.concurrent.CompletionException;
 import org.australis.client.AustralisClient;
 import org.australis.client.source.SourceSender;
 import org.australis.client.subscriber.QuerySubscription;
-import org.australis.cluster.ClusterNode;
 import org.australis.core.config.ClusterConfig;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.Endpoints;
-import org.australis.protocol.admin.Futures;
+import org.australis.core.io.Futures;
+import org.australis.node.ClusterNode;
 import org.australis.runtime.ClusterDirectory;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.ProcessEnvironment;
@@ -19,6 +17,8 @@ import org.australis.runtime.security.TlsContext;
 import org.australis.server.api.ApiRouter;
 import org.australis.server.api.LocalNode;
 import org.australis.server.http.HttpServer;
+import org.australis.transport.Endpoint;
+import org.australis.transport.Endpoints;
 import org.jspecify.annotations.Nullable;
 
 /** A running node: the cluster's services on the real environment, and the HTTP API. */

@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.client.AustralisClient;
 import org.australis.core.AustralisException;
-import org.australis.protocol.admin.Futures;
+import org.australis.core.io.Futures;
 import org.australis.runtime.ClusterDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

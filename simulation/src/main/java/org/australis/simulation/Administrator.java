@@ -2,9 +2,9 @@ package org.australis.simulation;
 
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.admin.Futures;
 import org.australis.simulation.history.SourceHistory;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.QuerySpec;

@@ -8,22 +8,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.client.admin.AdminClient;
-import org.australis.cluster.ClusterNode;
-import org.australis.cluster.catalog.CatalogSnapshot;
-import org.australis.cluster.catalog.ReplicatedCatalog;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.PartitionId;
-import org.australis.cluster.metadata.QueryEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.Endpoints;
+import org.australis.node.ClusterNode;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
+import org.australis.transport.Endpoint;
+import org.australis.transport.Endpoints;
 
 /** Real nodes and clients in a simulated world. An exception in any of their handlers fails the run. */
 public final class SimulatedCluster {

@@ -17,7 +17,6 @@ import java.util.stream.Stream;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
-import org.australis.protocol.Endpoint;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.ClusterSampler;
 import org.australis.simulation.history.History;
@@ -39,6 +38,7 @@ import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedNetwork;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
+import org.australis.transport.Endpoint;
 
 /**
  * A cluster under load. Create it, inject faults through {@link #getWorld} between calls of {@link #runFor}, and call

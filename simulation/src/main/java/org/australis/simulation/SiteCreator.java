@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
-import org.australis.protocol.admin.Futures;
 import org.australis.simulation.history.SourceHistory;
 import org.australis.simulation.workload.InputData;
 import org.australis.testkit.SimulatedWorld;
+import org.australis.transport.Endpoint;
 
 /** Creates the streams of one site through its source's endpoint, retrying through faults, and then starts the source. */
 final class SiteCreator {

@@ -8,8 +8,8 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.australis.cluster.metadata.QueryEntry;
-import org.australis.cluster.metadata.TableEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.protocol.admin.Blocker;
 import org.australis.simulation.ScriptedCluster.Reading;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;

@@ -10,7 +10,7 @@ import static org.australis.simulation.Scenarios.getNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.time.Timestamps;

@@ -5,7 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
-import org.australis.cluster.metadata.DrainEntry;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.workload.Topology;
 import org.junit.jupiter.api.Test;

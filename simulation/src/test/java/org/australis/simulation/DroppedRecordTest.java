@@ -8,7 +8,7 @@ import static org.australis.simulation.Scenarios.THREE_REGIONS;
 import static org.australis.simulation.Scenarios.getNode;
 
 import java.util.List;
-import org.australis.cluster.metadata.DrainEntry;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.QueryTemplate;
 import org.junit.jupiter.api.Test;

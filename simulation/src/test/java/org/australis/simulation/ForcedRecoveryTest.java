@@ -6,7 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.australis.cluster.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionEntry;
 import org.junit.jupiter.api.Test;
 
 /** The operator's override of the trust rule, through SQL. */

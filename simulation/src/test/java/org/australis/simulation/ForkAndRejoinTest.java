@@ -13,10 +13,10 @@ import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
+import org.australis.transport.Endpoint;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

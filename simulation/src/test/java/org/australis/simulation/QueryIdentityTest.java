@@ -6,7 +6,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.math.BigDecimal;
 import java.util.List;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.schema.KeyTolerance;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.simulation.ScriptedCluster.Reading;

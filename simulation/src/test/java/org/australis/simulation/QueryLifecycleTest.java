@@ -9,9 +9,9 @@ import static org.australis.simulation.Scenarios.TUMBLE;
 import static org.australis.simulation.Scenarios.getNode;
 
 import java.util.List;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.client.source.SourceSender;
 import org.australis.client.subscriber.QueryEvent;
-import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.history.History;

@@ -8,7 +8,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.protocol.admin.NodeMethods;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Topology;

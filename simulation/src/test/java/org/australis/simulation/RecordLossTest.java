@@ -7,7 +7,7 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.Topology;

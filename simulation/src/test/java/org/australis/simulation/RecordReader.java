@@ -10,10 +10,10 @@ import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
+import org.australis.transport.Endpoint;
 
 /** A subscription that is outside the invariants, because it is expected to fail or to begin late. */
 final class RecordReader implements QueryListener {

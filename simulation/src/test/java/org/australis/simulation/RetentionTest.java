@@ -10,7 +10,7 @@ import static org.australis.simulation.Scenarios.TUMBLE;
 import static org.australis.simulation.Scenarios.getNode;
 
 import java.util.List;
-import org.australis.cluster.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.workload.InputData;

@@ -11,16 +11,16 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.client.RowBuffer;
 import org.australis.client.source.SourceSender;
-import org.australis.cluster.metadata.TableEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Capacities;
-import org.australis.protocol.Endpoint;
+import org.australis.core.io.Futures;
 import org.australis.protocol.admin.ClusterStatus;
-import org.australis.protocol.admin.Futures;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedWorld;
+import org.australis.transport.Endpoint;
 
 /**
  * A simulated cluster whose input the test sends row by row. Stream n is in region rn and has its own source process.

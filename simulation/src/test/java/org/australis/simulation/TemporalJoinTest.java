@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
-import org.australis.cluster.metadata.TrimLimitEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.FeedState;

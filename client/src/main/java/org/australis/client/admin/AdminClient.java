@@ -10,8 +10,9 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
+import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.AdminMethods.NameRequest;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -19,13 +20,12 @@ import org.australis.protocol.admin.AdminMethods.ReferenceRows;
 import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus;
-import org.australis.protocol.admin.Futures;
-import org.australis.protocol.admin.HedgedCall;
 import org.australis.protocol.admin.NodeMethods;
-import org.australis.protocol.admin.RemoteScript;
 import org.australis.protocol.admin.TokenMethods;
-import org.australis.protocol.rpc.RpcMethod;
 import org.australis.protocol.security.Principal;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.HedgedCall;
+import org.australis.transport.rpc.RemoteScript;
 
 /**
  * Calls {@link AdminMethods} on whichever node answers, preferring the client's region. Call it on the endpoint's event

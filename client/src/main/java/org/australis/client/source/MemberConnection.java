@@ -5,14 +5,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import org.australis.core.wire.WireReader;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.session.Service;
-import org.australis.protocol.session.Session;
-import org.australis.protocol.session.SessionHandler;
-import org.australis.protocol.session.TrafficClass;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.SourceMessage;
 import org.australis.protocol.source.Term;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
+import org.australis.transport.session.Session;
+import org.australis.transport.session.SessionHandler;
+import org.australis.transport.session.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /** A source's two sessions with one member: LIVE for fresh segments and announcements, and INGEST while it has backlog. */

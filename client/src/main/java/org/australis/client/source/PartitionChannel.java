@@ -16,10 +16,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
 import org.australis.protocol.source.Hole;
 import org.australis.protocol.source.MemberMessage;
 import org.australis.protocol.source.Term;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**

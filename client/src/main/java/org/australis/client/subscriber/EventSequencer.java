@@ -8,13 +8,13 @@ import org.australis.core.io.Clock;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.feed.Feed;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.LatenessDetector;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.FeedState;
-import org.australis.protocol.feed.LatenessDetector;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
-import org.australis.protocol.feed.OriginTimeline;
-import org.australis.protocol.feed.Segment;
 
 /**
  * Turns a feed into events. It holds tentative segments back until the stable output of every replica is late, so a

@@ -4,20 +4,20 @@ import java.util.List;
 import java.util.Objects;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
+import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.feed.Overlay;
+import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.admin.AdminMethods;
-import org.australis.protocol.admin.Futures;
-import org.australis.protocol.exchange.FeedReceiver;
-import org.australis.protocol.feed.Feed;
-import org.australis.protocol.feed.FeedId;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.Overlay;
-import org.australis.protocol.feed.Segment;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,11 +9,11 @@ import org.australis.core.batch.RowHash;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.feed.Feed;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Overlay;
+import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.protocol.feed.MissingInputs.SetRelation;
-import org.australis.protocol.feed.Overlay;
-import org.australis.protocol.feed.Segment;
 
 /**
  * The versions of each span that a subscriber holds. The first is in the feed, and each further one in an {@link Overlay}.

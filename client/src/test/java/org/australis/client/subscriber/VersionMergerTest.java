@@ -12,10 +12,10 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Span;
-import org.australis.protocol.feed.Feed;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Overlay;
+import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
-import org.australis.protocol.feed.Overlay;
-import org.australis.protocol.feed.Segment;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 

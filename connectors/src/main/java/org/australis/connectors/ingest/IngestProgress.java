@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.australis.client.source.PauseHandler;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.admin.Futures;
 import org.australis.protocol.source.Hole;
 import org.jspecify.annotations.Nullable;
 

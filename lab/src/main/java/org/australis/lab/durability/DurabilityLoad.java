@@ -13,9 +13,9 @@ import org.australis.client.SourceOptions;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
+import org.australis.core.io.Futures;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.admin.Futures;
 
 /** Sends random rows to one stream. They cannot be generated again, so a restart of the load conceals no loss. */
 public final class DurabilityLoad {

@@ -11,7 +11,7 @@ import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.rpc.RpcMethod;
+import org.australis.protocol.RpcMethod;
 import org.australis.protocol.security.Permission;
 
 /** The client-facing calls. Every node serves all of them. */

@@ -1,7 +1,7 @@
 package org.australis.protocol.admin;
 
 import java.util.List;
-import org.australis.protocol.rpc.RpcMethod;
+import org.australis.protocol.RpcMethod;
 import org.australis.protocol.security.Permission;
 
 /** The calls that take nodes out of service. Every node serves them. */

@@ -121,7 +121,7 @@ public final class MissingInputs {
     }
 
     /** Returns whether some input is absent according to {@code entries} but not according to {@code others}. */
-    static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) {
+    public static boolean lacksOtherInput(List<MissingInput> entries, List<MissingInput> others) {
         if (entries.equals(others)) {
             return false;
         }
@@ -137,7 +137,7 @@ public final class MissingInputs {
      * Returns whether {@code label} names all input that is absent according to {@code entries}, returned or not. An absent
      * fragment covers every site.
      */
-    static boolean coversAbsentInput(List<MissingInput> label, List<MissingInput> entries) {
+    public static boolean coversAbsentInput(List<MissingInput> label, List<MissingInput> entries) {
         boolean coversAllSites = label.stream()
                 .anyMatch(entry -> entry.cause() == MissingInput.Cause.ABSENT
                         && !entry.fragment().isEmpty());

@@ -1,2 +1,2 @@
-/** Feeds: the stable and tentative output of a fragment, and its transfer to consumers. */
+/** The state of a feed and its missing input, as events and statuses report them. */
 package org.australis.protocol.feed;

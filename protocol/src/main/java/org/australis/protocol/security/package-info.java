@@ -1,2 +1,2 @@
-/** Principals, roles and permissions, and the check of credentials. See docs/security.md. */
+/** Principals, roles, permissions and bearer tokens. See docs/security.md. */
 package org.australis.protocol.security;

@@ -5,12 +5,12 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.security.SiteAuthorizer;
 import org.australis.client.AustralisClient;
-import org.australis.cluster.ClusterNode;
-import org.australis.cluster.metadata.TableEntry;
-import org.australis.cluster.security.SiteAuthorizer;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.TableDefinition;
+import org.australis.node.ClusterNode;
 import org.australis.protocol.security.Principal;
 import org.australis.runtime.ProcessEnvironment;
 

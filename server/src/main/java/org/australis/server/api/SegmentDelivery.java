@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.australis.client.Source;
 import org.australis.core.AustralisException;
-import org.australis.protocol.admin.Futures;
+import org.australis.core.io.Futures;
 import org.australis.server.api.RequestParser.Segment;
 import org.australis.server.api.RequestParser.SegmentRequest;
 

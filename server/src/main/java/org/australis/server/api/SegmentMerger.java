@@ -8,12 +8,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.australis.cluster.ingest.store.StreamColumns;
-import org.australis.cluster.metadata.TableEntry;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.TableDefinition;
+import org.australis.ingest.store.StreamColumns;
 import org.australis.server.api.RequestParser.Segment;
 import org.australis.server.api.RequestParser.SegmentRequest;
 

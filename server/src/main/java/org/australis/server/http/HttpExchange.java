@@ -22,10 +22,10 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.wire.Json;
-import org.australis.protocol.MemoryBudget;
-import org.australis.protocol.admin.Futures;
 import org.australis.protocol.security.Principal;
+import org.australis.transport.MemoryBudget;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -15,12 +15,12 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import org.australis.protocol.MemoryBudget;
-import org.australis.protocol.security.Authenticator;
 import org.australis.runtime.ConnectionLimiter;
 import org.australis.runtime.ListenAddresses;
 import org.australis.runtime.NettyTransports;
 import org.australis.runtime.security.TlsContext;
+import org.australis.transport.Authenticator;
+import org.australis.transport.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener that requires a bearer token and enforces the size limits. */

@@ -10,9 +10,9 @@ import java.util.HashMap;
 import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
-import org.australis.protocol.security.Authenticator;
 import org.australis.protocol.security.Permission;
 import org.australis.protocol.security.Principal;
+import org.australis.transport.Authenticator;
 
 /** Checks the bearer token of each request, and closes a connection when the token of its last request is revoked. */
 final class RequestAuthorizer {

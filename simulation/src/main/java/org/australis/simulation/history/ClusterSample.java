@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.australis.cluster.catalog.CatalogSnapshot;
+import org.australis.catalog.CatalogSnapshot;
 
 /**
  * The state of the machines, the links and the placement at the start of one tick.

@@ -11,11 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import org.australis.client.source.SourceSender;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
-import org.australis.protocol.admin.Futures;
 import org.australis.simulation.workload.InputData;
 import org.australis.simulation.workload.Reference;
+import org.australis.transport.Endpoint;
 
 /** The source of one site. It sends one segment per table and tick, and records the outcomes. */
 public final class SourceHistory {

@@ -15,12 +15,12 @@ import org.australis.core.batch.Batch;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.Endpoint;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.Row;
 import org.australis.testkit.SimulatedWorld;
+import org.australis.transport.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

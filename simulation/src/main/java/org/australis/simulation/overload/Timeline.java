@@ -15,8 +15,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.australis.cluster.metadata.PartitionEntry;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
 /** Runs a cluster, samples it once a second, and reports where the work went. */

@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import org.australis.cluster.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.simulation.SimulatedCluster;

@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HexFormat;
 import java.util.List;
-import org.australis.cluster.ClusterNode;
 import org.australis.core.io.Environment;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.RecordFile;
-import org.australis.protocol.Endpoints;
+import org.australis.node.ClusterNode;
 import org.australis.simulation.Simulation;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
+import org.australis.transport.Endpoints;
 import org.junit.jupiter.api.Test;
 
 class UnreadableFormatTest {

@@ -1,0 +1,19 @@
+package org.australis.catalog;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A node's access to the catalog. Reads use the local copy, so they work while the node is cut off. */
+public interface Catalog {
+    /** Returns the local copy. It holds only committed values, and may be stale. */
+    CatalogSnapshot getSnapshot();
+
+    /** Calls the listener after each change of the local copy. */
+    void addListener(Consumer<CatalogSnapshot> listener);
+
+    /**
+     * Applies a transaction. The future is true once the local copy includes it, false if a condition did not hold, and
+     * fails with UNAVAILABLE if the outcome is unknown.
+     */
+    CompletableFuture<Boolean> submit(Transaction transaction);
+}

@@ -1,0 +1,117 @@
+package org.australis.catalog;
+
+import java.io.UncheckedIOException;
+import org.australis.core.io.Storage;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's copy of the catalog on disk. A version becomes visible when it is durable, so a restart never undoes one. An
+ * update with another history is never applied. If its sender follows a leader, the copy has diverged from the catalog.
+ */
+final class CatalogCopy {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogCopy.class);
+    private static final FileFormat FORMAT = FileFormats.CATALOG_COPY;
+    private static final int FIRST_FORMAT_WITH_HASHES = 4;
+    private static final long MIN_COMPACTION_BYTES = 1 << 20;
+
+    private final CompactingLog log;
+    private final Runnable changeListener;
+    private CatalogState receivedState = CatalogState.EMPTY;
+    private CatalogState visibleState;
+    private long catalogId;
+    private boolean compactionRequired;
+    private String divergence = "";
+
+    CatalogCopy(Storage storage, Runnable changeListener) {
+        this.log = new CompactingLog(storage, "catalog/copy", FORMAT);
+        this.changeListener = changeListener;
+        for (byte[] record : log.recover()) {
+            WireReader reader = new WireReader(record);
+            catalogId = reader.readLong();
+            receivedState =
+                    receivedState.applyDelta(CatalogDelta.read(reader, log.getVersion() >= FIRST_FORMAT_WITH_HASHES));
+        }
+        visibleState = receivedState;
+        compactionRequired = log.isCompactionRequired();
+    }
+
+    long getCatalogId() {
+        return catalogId;
+    }
+
+    CatalogState getState() {
+        return visibleState;
+    }
+
+    /** Returns the latest state received, which is committed but may not be visible yet. */
+    CatalogState getReceivedState() {
+        return receivedState;
+    }
+
+    /** Returns the latest version received, which may not be visible yet. */
+    long getReceivedVersion() {
+        return receivedState.getVersion();
+    }
+
+    /** Returns how the copy differs from the catalog, or empty. */
+    String getDivergence() {
+        return divergence;
+    }
+
+    /** Applies an update from {@code source}, and returns false if it has another history than this copy. */
+    boolean applyUpdate(String source, CatalogProtocol.Update update) {
+        CatalogDelta delta = update.delta();
+        long version = receivedState.getVersion();
+        boolean hasLeader = !update.leader().isEmpty();
+        if (version > 0 && (catalogId != update.catalogId() || receivedState.conflictsWith(delta))) {
+            if (hasLeader && divergence.isEmpty()) {
+                divergence = "the catalog copy at version " + version + " has diverged from version "
+                        + delta.getToVersion() + " of " + source
+                        + "; restore the voters' latest disks, or erase this node's";
+                LOG.error("{}", divergence);
+            }
+            return false;
+        }
+        if (hasLeader && (delta.isApplicable(version) || delta.getToVersion() == version)) {
+            divergence = "";
+        }
+        if (delta.isApplicable(version)) {
+            catalogId = update.catalogId();
+            applyDelta(delta);
+        }
+        return true;
+    }
+
+    private void applyDelta(CatalogDelta delta) {
+        CatalogState nextState = receivedState.applyDelta(delta);
+        receivedState = nextState;
+        try {
+            if (compactionRequired || log.getSizeBytes() > MIN_COMPACTION_BYTES + 2 * nextState.getSizeBytes()) {
+                log.compact(encodeRecord(nextState.createDelta(0)));
+                compactionRequired = false;
+            } else {
+                log.append(encodeRecord(delta));
+            }
+        } catch (UncheckedIOException exception) {
+            // A node with a full disk must still learn of the changes that let it drain.
+            LOG.warn("cannot store catalog version {}: {}", nextState.getVersion(), exception.getMessage());
+            compactionRequired = true;
+        }
+        log.runWhenDurable(() -> {
+            visibleState = nextState;
+            changeListener.run();
+        });
+    }
+
+    private byte[] encodeRecord(CatalogDelta delta) {
+        WireWriter writer = new WireWriter();
+        writer.writeLong(catalogId);
+        delta.write(writer);
+        return writer.toByteArray();
+    }
+}

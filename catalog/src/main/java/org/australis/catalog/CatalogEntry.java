@@ -1,0 +1,91 @@
+package org.australis.catalog;
+
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.australis.core.AustralisException;
+import org.australis.core.wire.Json;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** One version of the value of a key. Values are deflated JSON, and are decoded on first use. */
+final class CatalogEntry {
+    private final String key;
+    private final long version;
+    private final byte[] value;
+    private @Nullable Object decodedValue;
+    private int jsonBytes;
+
+    CatalogEntry(String key, long version, byte[] value) {
+        this.key = key;
+        this.version = version;
+        this.value = value;
+    }
+
+    static byte[] encodeValue(Object value) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream output = new DeflaterOutputStream(bytes)) {
+            output.write(Json.encode(value));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return bytes.toByteArray();
+    }
+
+    static CatalogEntry read(WireReader reader) {
+        return new CatalogEntry(reader.readString(), reader.readVarLong(), reader.readBytes());
+    }
+
+    static void write(WireWriter writer, CatalogEntry entry) {
+        writer.writeString(entry.key);
+        writer.writeVarLong(entry.version);
+        writer.writeBytes(entry.value);
+    }
+
+    String getKey() {
+        return key;
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    boolean hasSameContent(CatalogEntry other) {
+        return version == other.version && Arrays.equals(value, other.value);
+    }
+
+    int getSizeBytes() {
+        return key.length() + value.length;
+    }
+
+    /** Synchronized because planning reads snapshots outside the event loop. */
+    synchronized <T> T decodeValue(Class<T> type) {
+        if (decodedValue == null) {
+            decodedValue = Json.decode(inflateValue(), type);
+        }
+        return type.cast(decodedValue);
+    }
+
+    synchronized int computeJsonBytes() {
+        if (jsonBytes == 0) {
+            jsonBytes = inflateValue().length;
+        }
+        return jsonBytes;
+    }
+
+    private byte[] inflateValue() {
+        try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(value))) {
+            return input.readAllBytes();
+        } catch (IOException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.CORRUPT, "catalog entry " + key + " cannot be inflated", exception);
+        }
+    }
+}

@@ -1,0 +1,15 @@
+package org.australis.catalog;
+
+import org.australis.core.AustralisException;
+
+/** A family of catalog entries, whose values are stored as JSON under the key {@code prefix/name}. */
+public record CatalogKind<T>(String prefix, Class<T> type) {
+    public String toKey(String name) {
+        return prefix + "/" + name;
+    }
+
+    public AustralisException createNotFoundError(String name) {
+        return new AustralisException(
+                AustralisException.Code.NOT_FOUND, "there is no " + prefix + " named '" + name + "'");
+    }
+}

@@ -1,0 +1,27 @@
+package org.australis.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable version of the catalog. Decoded values are cached, and keep their identity while they are unchanged. */
+public interface CatalogSnapshot {
+    /** Returns a number that grows with each transaction, or 0 if the node has no copy yet. */
+    long getVersion();
+
+    <T> @Nullable T find(CatalogKind<T> kind, String name);
+
+    /** Returns an entry, or throws NOT_FOUND. */
+    default <T> T get(CatalogKind<T> kind, String name) {
+        T value = find(kind, name);
+        if (value == null) {
+            throw kind.createNotFoundError(name);
+        }
+        return value;
+    }
+
+    /** Returns the entries of a kind in the order of their names. */
+    <T> List<T> list(CatalogKind<T> kind);
+
+    /** Returns the version at which an entry last changed, or 0 if it does not exist. */
+    long getEntryVersion(CatalogKind<?> kind, String name);
+}

@@ -1,0 +1,136 @@
+package org.australis.catalog;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.australis.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** The content of the catalog at one version. Applying a change returns a new state that shares the other entries. */
+public final class CatalogState implements CatalogSnapshot {
+    /** The state of a node that has no copy. */
+    public static final CatalogState EMPTY = new CatalogState(0, 0, new TreeMap<>(), HashChain.EMPTY);
+
+    private final long version;
+    private final long lastDeleteVersion;
+    private final NavigableMap<String, CatalogEntry> entriesByKey;
+    private final HashChain hashes;
+
+    private CatalogState(
+            long version, long lastDeleteVersion, NavigableMap<String, CatalogEntry> entriesByKey, HashChain hashes) {
+        this.version = version;
+        this.lastDeleteVersion = lastDeleteVersion;
+        this.entriesByKey = entriesByKey;
+        this.hashes = hashes;
+    }
+
+    @Override
+    public long getVersion() {
+        return version;
+    }
+
+    @Override
+    public <T> @Nullable T find(CatalogKind<T> kind, String name) {
+        CatalogEntry entry = entriesByKey.get(kind.toKey(name));
+        return entry == null ? null : entry.decodeValue(kind.type());
+    }
+
+    @Override
+    public <T> List<T> list(CatalogKind<T> kind) {
+        // '0' is the character after the separator '/'.
+        return entriesByKey.subMap(kind.toKey(""), kind.prefix() + "0").values().stream()
+                .map(entry -> entry.decodeValue(kind.type()))
+                .toList();
+    }
+
+    @Override
+    public long getEntryVersion(CatalogKind<?> kind, String name) {
+        return getEntryVersion(kind.toKey(name));
+    }
+
+    /** Like {@link #apply}, and adds the new version to the hash chain. {@code transaction} is encoded. */
+    public @Nullable CatalogState commit(byte[] transaction) {
+        CatalogState next = apply(Transaction.read(new WireReader(transaction)));
+        return next == null || next.version == version
+                ? next
+                : new CatalogState(
+                        next.version,
+                        next.lastDeleteVersion,
+                        next.entriesByKey,
+                        hashes.appendVersion(next.version, transaction));
+    }
+
+    /** Returns the state after the transaction, without hashes, or null if a condition of it does not hold. */
+    public @Nullable CatalogState apply(Transaction transaction) {
+        for (Map.Entry<String, Long> condition : transaction.expectedVersions().entrySet()) {
+            if (getEntryVersion(condition.getKey()) != condition.getValue()) {
+                return null;
+            }
+        }
+        // Each starting node submits an empty transaction, and a new version would be sent to every other node.
+        if (transaction.puts().isEmpty() && transaction.deletes().isEmpty()) {
+            return this;
+        }
+        NavigableMap<String, CatalogEntry> nextEntries = new TreeMap<>(entriesByKey);
+        transaction.deletes().forEach(nextEntries::remove);
+        transaction.puts().forEach((key, value) -> nextEntries.put(key, new CatalogEntry(key, version + 1, value)));
+        return new CatalogState(
+                version + 1,
+                transaction.deletes().isEmpty() ? lastDeleteVersion : version + 1,
+                nextEntries,
+                HashChain.EMPTY);
+    }
+
+    /**
+     * Returns the changes after {@code knownVersion}. That is the whole state from version 0, and also if the receiver
+     * could not verify its version against the hash chain.
+     */
+    public CatalogDelta createDelta(long knownVersion) {
+        long fromVersion = hashes.startsAfter(knownVersion) ? 0 : knownVersion;
+        return new CatalogDelta(
+                fromVersion,
+                version,
+                lastDeleteVersion,
+                entriesByKey.values().stream()
+                        .filter(entry -> entry.getVersion() > fromVersion)
+                        .toList(),
+                lastDeleteVersion > fromVersion ? List.copyOf(entriesByKey.keySet()) : List.of(),
+                hashes.sliceFrom(fromVersion));
+    }
+
+    /** Returns the state after the delta, or this state if the delta is old or begins after this version. */
+    public CatalogState applyDelta(CatalogDelta delta) {
+        if (!delta.isApplicable(version)) {
+            return this;
+        }
+        NavigableMap<String, CatalogEntry> nextEntries = new TreeMap<>(entriesByKey);
+        delta.applyTo(nextEntries);
+        return new CatalogState(
+                delta.getToVersion(), delta.getLastDeleteVersion(), nextEntries, hashes.extend(delta.getHashes()));
+    }
+
+    /** Returns the size of the keys and the encoded values. */
+    public long getSizeBytes() {
+        return entriesByKey.values().stream()
+                .mapToLong(CatalogEntry::getSizeBytes)
+                .sum();
+    }
+
+    /** Returns the size of the inflated values, to which their heap size is roughly proportional. */
+    public long computeJsonBytes() {
+        return entriesByKey.values().stream()
+                .mapToLong(CatalogEntry::computeJsonBytes)
+                .sum();
+    }
+
+    /** Returns whether {@code delta} comes from a state with another history. */
+    boolean conflictsWith(CatalogDelta delta) {
+        return hashes.conflictsWith(delta.getHashes());
+    }
+
+    private long getEntryVersion(String key) {
+        CatalogEntry entry = entriesByKey.get(key);
+        return entry == null ? 0 : entry.getVersion();
+    }
+}

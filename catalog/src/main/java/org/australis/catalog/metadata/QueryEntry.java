@@ -1,0 +1,168 @@
+package org.australis.catalog.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * A placed query, stored under its name. {@code scans} and {@code stages} are parallel to those of the plan. A deadline
+ * is the age of input at which a fragment stops waiting for its other input.
+ *
+ * @param id never reused
+ * @param retentionNanos how much event time of the record to keep, or {@code Timestamps.END}
+ * @param dropped whether the query has been dropped without PURGE, so that only its record is served
+ * @param span the part of the record that this version of the query produces
+ */
+public record QueryEntry(
+        long id,
+        String name,
+        String sql,
+        QueryPlan plan,
+        List<Integer> keyColumns,
+        long start,
+        long maxDelayNanos,
+        long retentionNanos,
+        boolean dropped,
+        List<ScanAssignment> scans,
+        List<StageAssignment> stages,
+        VersionSpan span) {
+    public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
+
+    /** Creates the first version of a query. */
+    public QueryEntry(
+            long id,
+            String name,
+            String sql,
+            QueryPlan plan,
+            List<Integer> keyColumns,
+            long start,
+            long maxDelayNanos,
+            long retentionNanos,
+            boolean dropped,
+            List<ScanAssignment> scans,
+            List<StageAssignment> stages) {
+        this(
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                stages,
+                VersionSpan.UNLIMITED);
+    }
+
+    /** Returns the replaced versions of this query, oldest first, and then this one. */
+    public List<QueryEntry> listVersions(CatalogSnapshot snapshot) {
+        List<QueryEntry> versions = new ArrayList<>();
+        for (QueryEntry version = this; version != null; version = snapshot.find(KIND, version.span.predecessor())) {
+            versions.addFirst(version);
+        }
+        return versions;
+    }
+
+    /** Returns this version with its output ending at {@code boundary}, under a name that no statement can create. */
+    public QueryEntry markReplaced(long boundary) {
+        return new QueryEntry(
+                id,
+                name + "@" + id,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                stages,
+                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary));
+    }
+
+    /** Returns the time from which subscribers read the last stage. */
+    public long computeRecordStart() {
+        return Math.max(start, span.from());
+    }
+
+    /** Returns the time at which the feed of a step begins. */
+    public long computeInputStart(QueryPlan.StageInput step) {
+        return Math.max(plan.computeInputStart(step, start), span.inputFrom());
+    }
+
+    /** A dropped query keeps only its last stage, which holds the record. */
+    public int findFirstHostedStage() {
+        return dropped ? stages.size() - 1 : 0;
+    }
+
+    public QueryEntry withScans(List<ScanAssignment> nextScans) {
+        return new QueryEntry(
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                nextScans,
+                stages,
+                span);
+    }
+
+    public QueryEntry markDropped() {
+        return new QueryEntry(
+                id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages, span);
+    }
+
+    public List<String> listReplicas(int stage, int partition) {
+        return stages.get(stage).replicasByPartition().get(partition);
+    }
+
+    /** Returns this query with other replicas for one fragment. */
+    public QueryEntry replaceReplicas(int stage, int partition, List<String> replicas) {
+        List<List<String>> replicasByPartition =
+                new ArrayList<>(stages.get(stage).replicasByPartition());
+        replicasByPartition.set(partition, replicas);
+        List<StageAssignment> nextStages = new ArrayList<>(stages);
+        nextStages.set(stage, new StageAssignment(stages.get(stage).deadlineNanos(), replicasByPartition));
+        return new QueryEntry(
+                id,
+                name,
+                sql,
+                plan,
+                keyColumns,
+                start,
+                maxDelayNanos,
+                retentionNanos,
+                dropped,
+                scans,
+                nextStages,
+                span);
+    }
+
+    /** Returns the replicas of the last stage. */
+    public List<String> listOutputNodes() {
+        return listReplicas(stages.size() - 1, 0);
+    }
+
+    /**
+     * A scan. It runs on one member of each partition that it reads, and on others while that one fails or lacks input.
+     *
+     * @param lastMembershipVersion the scan ignores streams of later versions. It is {@code Long.MAX_VALUE} until a fence
+     *     finds that all of the scan's streams are closed.
+     */
+    public record ScanAssignment(long deadlineNanos, long lastMembershipVersion) {}
+
+    /**
+     * A stage.
+     *
+     * @param replicasByPartition the nodes of each fragment; replica i of every fragment belongs to chain i
+     */
+    public record StageAssignment(long deadlineNanos, List<List<String>> replicasByPartition) {}
+}

@@ -1,0 +1,9 @@
+package org.australis.catalog.metadata;
+
+import org.australis.catalog.CatalogKind;
+
+/** The one entry that every creation and removal of a table, view or query rewrites, which serializes them. */
+public record SchemaEntry(long lastQueryId) {
+    public static final CatalogKind<SchemaEntry> KIND = new CatalogKind<>("schema", SchemaEntry.class);
+    public static final String NAME = "cluster";
+}

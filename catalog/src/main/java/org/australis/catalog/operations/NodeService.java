@@ -1,0 +1,209 @@
+package org.australis.catalog.operations;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.CatalogState;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.NodeEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.placement.NodeProbe;
+import org.australis.catalog.placement.PlacedFragment;
+import org.australis.catalog.raft.CatalogVoter;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.RpcMethod;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.NodeMethods;
+import org.australis.protocol.admin.NodeMethods.NodeDescription;
+import org.australis.protocol.admin.NodeMethods.NodeState;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@link NodeMethods}. The region monitors and the ingest primaries move the replicas of a draining node. */
+public final class NodeService {
+    private static final RpcMethod<AdminMethods.Ping, ReplicaReport> GET_REPLICA_REPORT =
+            new RpcMethod<>("get_replica_report", AdminMethods.Ping.class, ReplicaReport.class);
+
+    /** A replica that is less than this behind the others is current. It covers the delay between distant regions. */
+    private static final long REPORT_INTERVAL_NANOS = 500 * Timestamps.MILLISECOND;
+
+    private final Endpoint endpoint;
+    private final ClusterConfig config;
+    private final ReplicatedCatalog catalog;
+    private final @Nullable CatalogVoter voter;
+    private final Supplier<ReplicaReport> reportSupplier;
+
+    /** {@code voter} is null unless this node is a catalog voter. */
+    public NodeService(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            @Nullable CatalogVoter voter,
+            Supplier<ReplicaReport> reportSupplier) {
+        this.endpoint = endpoint;
+        this.config = endpoint.config();
+        this.catalog = catalog;
+        this.voter = voter;
+        this.reportSupplier = reportSupplier;
+    }
+
+    public void start() {
+        catalog.addListener(this::applyCatalog);
+        applyCatalog(catalog.getSnapshot());
+        Rpc rpc = endpoint.rpc();
+        rpc.register(GET_REPLICA_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
+        rpc.register(NodeMethods.CHECK_STOP, request -> checkStop(new TreeSet<>(request.nodes())));
+        rpc.register(NodeMethods.SET_STATE, request -> setState(config.getNode(request.node()), request.state()));
+        rpc.register(NodeMethods.LIST_NODES, _ -> synchronizeCatalog().thenApply(this::listNodes));
+        rpc.register(NodeMethods.FORCE_VOTE, this::forceVote);
+    }
+
+    private CompletableFuture<NodeMethods.VoterResponse> forceVote(NodeMethods.VoterRequest request) {
+        if (!config.catalogVoters().contains(request.node())) {
+            throw AustralisException.invalid(
+                    "node '" + request.node() + "' is not one of the catalog voters " + config.catalogVoters());
+        }
+        if (voter == null || !request.node().equals(endpoint.name())) {
+            return endpoint.rpc().call(request.node(), NodeMethods.FORCE_VOTE, request, NodeProbe.TIMEOUT_NANOS);
+        }
+        voter.forceVote();
+        return CompletableFuture.completedFuture(new NodeMethods.VoterResponse(voter.describeWait()));
+    }
+
+    private void applyCatalog(CatalogSnapshot snapshot) {
+        endpoint.authenticator()
+                .setRemovedNodes(snapshot.list(NodeEntry.KIND).stream()
+                        .filter(entry -> entry.state() == NodeState.REMOVED
+                                && !entry.name().equals(endpoint.name()))
+                        .map(NodeEntry::name)
+                        .collect(Collectors.toSet()));
+        if (NodeEntry.findState(snapshot, endpoint.name()) == NodeState.REMOVED) {
+            endpoint.authenticator().recordOwnRemoval();
+        }
+    }
+
+    private CompletableFuture<NodeMethods.StopCheck> checkStop(Set<String> nodes) {
+        nodes.forEach(config::getNode);
+        return synchronizeCatalog().thenCompose(snapshot -> {
+            Set<String> affectedNodes = StopChecker.listAffectedNodes(config, snapshot, nodes);
+            return fetchReports(affectedNodes).thenCompose(earlierReports -> {
+                CompletableFuture<Set<String>> delay = new CompletableFuture<>();
+                endpoint.scheduler().schedule(REPORT_INTERVAL_NANOS, () -> delay.complete(affectedNodes));
+                return delay.thenCompose(this::fetchReports)
+                        .thenApply(laterReports ->
+                                new NodeMethods.StopCheck(new StopChecker(nodes, earlierReports, laterReports)
+                                        .listReasons(config, catalog.getSnapshot())));
+            });
+        });
+    }
+
+    /** Any failure is UNAVAILABLE, so that a client leaves a node that is cut off or whose credentials are revoked. */
+    private CompletableFuture<CatalogState> synchronizeCatalog() {
+        return catalog.synchronize(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS).exceptionally(error -> {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "cannot read the current catalog: "
+                            + Futures.unwrapError(error).getMessage(),
+                    error);
+        });
+    }
+
+    /** Omits the nodes that do not answer. */
+    private CompletableFuture<Map<String, ReplicaReport>> fetchReports(Set<String> nodes) {
+        Map<String, ReplicaReport> reports = new TreeMap<>();
+        return Futures.collectAll(nodes.stream()
+                        .map(node -> endpoint.rpc()
+                                .call(node, GET_REPLICA_REPORT, new AdminMethods.Ping(), NodeProbe.TIMEOUT_NANOS)
+                                .handle((report, error) -> error == null && reports.put(node, report) == null))
+                        .toList())
+                .thenApply(_ -> reports);
+    }
+
+    private CompletableFuture<NodeDescription> setState(ClusterConfig.Node node, NodeState state) {
+        return synchronizeCatalog()
+                .thenCompose(snapshot -> {
+                    String refusal = findRefusal(snapshot, describeNode(snapshot, node), state);
+                    if (refusal != null) {
+                        throw new AustralisException(
+                                AustralisException.Code.CONFLICT, "node " + node.name() + " " + refusal);
+                    }
+                    Transaction transaction = Transaction.create();
+                    config.nodes()
+                            .forEach(other -> transaction.requireUnchanged(snapshot, NodeEntry.KIND, other.name()));
+                    if (state == NodeState.ACTIVE) {
+                        transaction.delete(NodeEntry.KIND, node.name());
+                    } else {
+                        transaction.put(NodeEntry.KIND, node.name(), new NodeEntry(node.name(), state));
+                    }
+                    return catalog.submit(transaction);
+                })
+                .thenCompose(applied -> applied
+                        ? CompletableFuture.completedFuture(describeNode(catalog.getSnapshot(), node))
+                        : setState(node, state));
+    }
+
+    private @Nullable String findRefusal(CatalogSnapshot snapshot, NodeDescription node, NodeState state) {
+        if (node.state() == state) {
+            return null;
+        }
+        if (node.state() == NodeState.REMOVED) {
+            return "has been removed; add the machine under a new name";
+        }
+        if (state == NodeState.REMOVED && node.voter()) {
+            return "is a catalog voter, and the set of voters is fixed; to replace its machine, change its host in the"
+                    + " inventory and start it there with an empty disk";
+        }
+        if (state == NodeState.REMOVED && !node.replicas().isEmpty()) {
+            return "still holds " + node.replicas().size() + " replicas, such as "
+                    + node.replicas().getFirst() + "; drain it first";
+        }
+        return node.state() == NodeState.ACTIVE ? findCapacityRefusal(snapshot, node) : null;
+    }
+
+    private @Nullable String findCapacityRefusal(CatalogSnapshot snapshot, NodeDescription node) {
+        ClusterConfig active = NodeEntry.retainActiveNodes(snapshot, config);
+        int requiredCount = PlacedFragment.listFragments(snapshot).stream()
+                .mapToInt(fragment -> fragment.listReplicas().size())
+                .reduce(2, Math::max);
+        if (active.nodes().size() <= requiredCount) {
+            return "cannot leave, because the replicas need " + requiredCount + " active nodes";
+        }
+        boolean isRegionRequired = active.listRegions().size() <= 2
+                || snapshot.list(PartitionEntry.KIND).stream()
+                        .anyMatch(partition -> partition.id().region().equals(node.region()));
+        return isRegionRequired && active.listNodeNames(node.region()).size() == 1
+                ? "is the last active node of region " + node.region() + ", which ingest needs; add a node there first"
+                : null;
+    }
+
+    private NodeMethods.NodeList listNodes(CatalogSnapshot snapshot) {
+        return new NodeMethods.NodeList(config.nodes().stream()
+                .map(node -> describeNode(snapshot, node))
+                .toList());
+    }
+
+    private NodeDescription describeNode(CatalogSnapshot snapshot, ClusterConfig.Node node) {
+        Stream<String> partitions = snapshot.list(PartitionEntry.KIND).stream()
+                .filter(partition -> partition.listHolders().contains(node.name()))
+                .map(partition -> "ingest partition " + partition.id());
+        Stream<String> fragments = PlacedFragment.listFragments(snapshot).stream()
+                .filter(fragment -> fragment.listReplicas().contains(node.name()))
+                .map(PlacedFragment::formatName);
+        return new NodeDescription(
+                node.name(),
+                node.region(),
+                NodeEntry.findState(snapshot, node.name()),
+                config.catalogVoters().contains(node.name()),
+                Stream.concat(partitions, fragments).toList());
+    }
+}

@@ -1,0 +1,14 @@
+package org.australis.catalog.operations;
+
+import java.util.List;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.protocol.admin.ClusterStatus;
+
+/**
+ * What one node could take over from the others.
+ *
+ * @param voting whether it counts in the catalog's quorum and is in contact with a leader
+ * @param currentPartitions the entries of the ingest partitions that it could lead alone, with all retained rows
+ */
+public record ReplicaReport(
+        boolean voting, List<PartitionEntry> currentPartitions, List<ClusterStatus.FragmentStatus> fragments) {}

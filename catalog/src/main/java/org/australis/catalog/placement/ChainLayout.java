@@ -1,0 +1,176 @@
+package org.australis.catalog.placement;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.config.ClusterConfig.Node;
+import org.australis.engine.plan.Placement;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * Chooses the nodes of one query. Each chain has a home region, and holds one replica of every fragment. A chain that
+ * needs more nodes than its home region has uses the nearest regions.
+ */
+final class ChainLayout {
+    /** The nodes and regions that one chain has used so far. */
+    private static final class Chain {
+        final String homeRegion;
+        final boolean keepFarFromOthers;
+        final Set<String> regions = new HashSet<>();
+        final List<String> nodes = new ArrayList<>();
+
+        Chain(String homeRegion, boolean keepFarFromOthers) {
+            this.homeRegion = homeRegion;
+            this.keepFarFromOthers = keepFarFromOthers;
+            regions.add(homeRegion);
+        }
+    }
+
+    private final ClusterConfig config;
+    private final RegionTopology topology;
+    private final NodeLoads loads;
+    private final NodeConnections connections;
+    private final Set<String> unreachableNodes;
+    private final QueryPlan plan;
+    private final Placement placement;
+    private final List<Chain> chains = new ArrayList<>();
+    private final Map<String, Double> addedLoadsByNode = new HashMap<>();
+    private final List<List<List<String>>> replicasByStage = new ArrayList<>();
+
+    ChainLayout(
+            ClusterConfig config,
+            RegionTopology topology,
+            NodeLoads loads,
+            NodeConnections connections,
+            Set<String> unreachableNodes,
+            QueryPlan plan,
+            Placement placement) {
+        this.config = config;
+        this.topology = topology;
+        this.loads = loads;
+        this.connections = connections;
+        this.unreachableNodes = unreachableNodes;
+        this.plan = plan;
+        this.placement = placement;
+    }
+
+    /**
+     * Returns the replicas of each partition of each stage. Call it once.
+     *
+     * @param inputRegions the regions that the query reads; the first chosen chain is in one of them
+     * @param nodesByScan the nodes that run each scan
+     * @param farApart whether chosen chains are far from each other, or near
+     */
+    List<List<List<String>>> assignNodes(
+            PlacementOptions options, List<String> inputRegions, List<List<String>> nodesByScan, boolean farApart) {
+        int chainCount = Math.min(options.replicaCount(), config.nodes().size());
+        options.regions().stream().distinct().forEach(region -> chains.add(new Chain(region, false)));
+        while (chains.size() < chainCount) {
+            chains.add(new Chain(selectHomeRegion(inputRegions, farApart), farApart && !chains.isEmpty()));
+        }
+        for (QueryPlan.Stage stage : plan.stages()) {
+            List<List<String>> replicasByPartition = new ArrayList<>();
+            Set<String> peers = NodeConnections.listPeers(plan, replicasByStage.size(), nodesByScan, replicasByStage);
+            for (int partition = 0; partition < stage.partitionCount(); partition++) {
+                List<Node> replicas = new ArrayList<>();
+                for (Chain chain : chains) {
+                    Node node = selectNode(stage, chain, replicas, peers);
+                    replicas.add(node);
+                    chain.nodes.add(node.name());
+                    chain.regions.add(node.region());
+                    addedLoadsByNode.merge(node.name(), NodeLoads.estimateFragmentLoad(plan, stage), Double::sum);
+                }
+                replicasByPartition.add(replicas.stream().map(Node::name).toList());
+            }
+            replicasByStage.add(replicasByPartition);
+        }
+        return replicasByStage;
+    }
+
+    private String selectHomeRegion(List<String> inputRegions, boolean farApart) {
+        List<String> homeRegions =
+                chains.stream().map(chain -> chain.homeRegion).toList();
+        Candidates<String> regions = new Candidates<>(topology.listRegions())
+                .preferMatching(region -> !config.listNodeNames(region).isEmpty());
+        if (chains.isEmpty()) {
+            regions.preferMatching(inputRegions::contains);
+        } else {
+            regions.preferLowest(region -> Collections.frequency(homeRegions, region));
+            if (farApart) {
+                regions.preferFarthest(region -> getMinRoundTripNanos(region, homeRegions));
+            } else {
+                regions.preferNearest(region -> getMinRoundTripNanos(region, homeRegions));
+            }
+        }
+        return regions.preferMatching(region -> !unreachableNodes.containsAll(config.listNodeNames(region)))
+                .preferLowest(this::estimateRegionLoad)
+                .getFirst();
+    }
+
+    /** Returns the load per node. Chains that need a node per stage gather in the regions that already use that many. */
+    private double estimateRegionLoad(String region) {
+        List<String> nodes = config.listNodeNames(region);
+        double activationLoad = placement == Placement.STAGED
+                ? connections.estimateActivationLoad(nodes, plan.stages().size())
+                : 0;
+        return (nodes.stream().mapToDouble(loads::getLoad).sum() + activationLoad) / nodes.size();
+    }
+
+    private Node selectNode(QueryPlan.Stage stage, Chain chain, List<Node> replicas, Set<String> peers) {
+        List<String> replicaRegions = replicas.stream().map(Node::region).toList();
+        Candidates<Node> nodes = new Candidates<>(config.nodes())
+                .preferMatching(node -> !replicas.contains(node))
+                .preferLowest(node -> Collections.frequency(replicaRegions, node.region()));
+        if (placement == Placement.SCATTERED) {
+            Set<String> producerRegions = listProducerRegions(stage, chains.indexOf(chain));
+            nodes.preferMatching(node -> !producerRegions.contains(node.region()));
+        }
+        if (placement != Placement.FUSED) {
+            // Each node may hold one partition per stage, so that a partitioned stage does not fill remote regions.
+            nodes.preferLowest(
+                    node -> Collections.frequency(chain.nodes.subList(0, countEarlierFragments()), node.name()));
+        }
+        nodes.preferMatching(node -> node.region().equals(chain.homeRegion)
+                || chains.stream().noneMatch(other -> !other.equals(chain) && other.regions.contains(node.region())));
+        if (chain.keepFarFromOthers && placement != Placement.FUSED) {
+            // A consumer reads every replica of its producer, so a split needs a replica of each stage on each side.
+            nodes.preferFarthest(node -> getMinRoundTripNanos(node.region(), replicaRegions));
+        }
+        return nodes.preferMatching(node -> node.region().equals(chain.homeRegion))
+                .preferNearest(node -> topology.getRoundTripNanos(node.region(), chain.homeRegion))
+                .preferMatching(node -> chain.regions.contains(node.region()))
+                .preferMatching(node -> !unreachableNodes.contains(node.name()))
+                // The partitions of a stage exist to use several nodes.
+                .preferLowest(node -> Collections.frequency(
+                        chain.nodes.subList(countEarlierFragments(), chain.nodes.size()), node.name()))
+                .preferLowest(node -> loads.getLoad(node.name())
+                        + connections.estimateAddedLoad(node.name(), peers)
+                        + addedLoadsByNode.getOrDefault(node.name(), 0.0))
+                .getFirst();
+    }
+
+    private int countEarlierFragments() {
+        return replicasByStage.stream().mapToInt(List::size).sum();
+    }
+
+    private Set<String> listProducerRegions(QueryPlan.Stage stage, int chainIndex) {
+        return stage.inputs().stream()
+                .filter(input -> !input.scan())
+                .flatMap(input -> replicasByStage.get(input.index()).stream())
+                .map(replicas -> config.getNode(replicas.get(chainIndex)).region())
+                .collect(Collectors.toSet());
+    }
+
+    private long getMinRoundTripNanos(String region, List<String> otherRegions) {
+        return otherRegions.stream()
+                .mapToLong(other -> topology.getRoundTripNanos(region, other))
+                .min()
+                .orElse(0);
+    }
+}

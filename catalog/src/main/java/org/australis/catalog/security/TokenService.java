@@ -1,0 +1,63 @@
+package org.australis.catalog.security;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.Transaction;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.TokenMethods;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.Rpc;
+
+/** Serves {@link TokenMethods}, and keeps the node's authenticator in line with its copy of the catalog. */
+public final class TokenService {
+    private static final long SYNCHRONIZE_TIMEOUT_NANOS = 5 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+
+    public TokenService(Endpoint endpoint, ReplicatedCatalog catalog) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+    }
+
+    public void start() {
+        catalog.addListener(this::applyCatalog);
+        applyCatalog(catalog.getSnapshot());
+        Rpc rpc = endpoint.rpc();
+        rpc.register(TokenMethods.CREATE_TOKEN, token -> changeTokens(entry -> entry.addToken(token)));
+        rpc.register(TokenMethods.REVOKE_TOKEN, request -> changeTokens(entry -> entry.removeToken(request.name())));
+        rpc.register(
+                TokenMethods.LIST_TOKENS,
+                _ -> catalog.trySynchronize()
+                        .thenApply(snapshot ->
+                                new TokenMethods.TokenList(readEntry(snapshot).tokens())));
+    }
+
+    private void applyCatalog(CatalogSnapshot snapshot) {
+        if (snapshot.getVersion() > 0) {
+            endpoint.authenticator()
+                    .setTokens(snapshot.getVersion(), readEntry(snapshot).tokens());
+        }
+    }
+
+    private TokensEntry readEntry(CatalogSnapshot snapshot) {
+        return TokensEntry.read(snapshot, endpoint.authenticator().getInitialAdmin());
+    }
+
+    /** Returns a catalog version that includes the change. It retries only after another change has succeeded. */
+    private CompletableFuture<Long> changeTokens(UnaryOperator<TokensEntry> change) {
+        return catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS)
+                .thenCompose(snapshot -> {
+                    Transaction transaction = Transaction.create();
+                    transaction.requireUnchanged(snapshot, TokensEntry.KIND, TokensEntry.NAME);
+                    transaction.put(TokensEntry.KIND, TokensEntry.NAME, change.apply(readEntry(snapshot)));
+                    return catalog.submit(transaction);
+                })
+                .thenCompose(applied -> applied
+                        ? CompletableFuture.completedFuture(
+                                catalog.getSnapshot().getVersion())
+                        : changeTokens(change));
+    }
+}

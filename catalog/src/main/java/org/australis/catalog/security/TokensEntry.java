@@ -1,0 +1,104 @@
+package org.australis.catalog.security;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.core.AustralisException;
+import org.australis.core.value.Values;
+import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
+
+/**
+ * All valid tokens. They are one catalog entry, so that concurrent revocations cannot remove the last admin token.
+ *
+ * @param adoptedHashes the hash of each {@code admin.token} that has been in {@code tokens}, so that a revoked one stays revoked
+ */
+record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
+    static final CatalogKind<TokensEntry> KIND = new CatalogKind<>("tokens", TokensEntry.class);
+    static final String NAME = "all";
+    static final int MAX_TOKEN_COUNT = 1000;
+    static final int MAX_SITE_COUNT = 256;
+    private static final int MAX_SITE_LENGTH = 128;
+    private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}");
+    private static final Pattern TOKEN_HASH = Pattern.compile("[0-9a-f]{64}");
+
+    /** Returns the stored tokens, with {@code initialAdmin} if the catalog has never held it. */
+    static TokensEntry read(CatalogSnapshot snapshot, Principal initialAdmin) {
+        TokensEntry stored =
+                Objects.requireNonNullElse(snapshot.find(KIND, NAME), new TokensEntry(List.of(), List.of()));
+        if (stored.adoptedHashes.contains(initialAdmin.tokenHash())) {
+            return stored;
+        }
+        return new TokensEntry(
+                stored.listWith(initialAdmin),
+                Stream.concat(stored.adoptedHashes.stream(), Stream.of(initialAdmin.tokenHash()))
+                        .toList());
+    }
+
+    TokensEntry addToken(Principal token) {
+        validateToken(token);
+        if (tokens.contains(token)) {
+            return this;
+        }
+        if (tokens.stream()
+                .anyMatch(other ->
+                        other.name().equals(token.name()) || other.tokenHash().equals(token.tokenHash()))) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT, "token '" + token.name() + "' already exists");
+        }
+        if (tokens.size() >= MAX_TOKEN_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED, "a cluster has at most " + MAX_TOKEN_COUNT + " tokens");
+        }
+        return new TokensEntry(listWith(token), adoptedHashes);
+    }
+
+    TokensEntry removeToken(String name) {
+        List<Principal> remainingTokens = listWithout(name);
+        if (remainingTokens.size() == tokens.size()) {
+            throw new AustralisException(AustralisException.Code.NOT_FOUND, "there is no token named '" + name + "'");
+        }
+        if (remainingTokens.stream().noneMatch(token -> token.role() == Role.ADMIN)) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "'" + name + "' is the last admin token; create another one first");
+        }
+        return new TokensEntry(remainingTokens, adoptedHashes);
+    }
+
+    private List<Principal> listWith(Principal token) {
+        return Stream.concat(listWithout(token.name()).stream(), Stream.of(token))
+                .sorted(Comparator.comparing(Principal::name))
+                .toList();
+    }
+
+    private List<Principal> listWithout(String name) {
+        return tokens.stream().filter(token -> !token.name().equals(name)).toList();
+    }
+
+    private static void validateToken(Principal token) {
+        if (!TOKEN_NAME.matcher(token.name()).matches()) {
+            throw AustralisException.invalid("the token name is " + Values.quoteText(token.name())
+                    + "; expected 1 to 63 letters, digits, '_', '.', '@' or '-'");
+        }
+        if (!TOKEN_HASH.matcher(token.tokenHash()).matches()) {
+            throw AustralisException.invalid("the token hash is not 64 hexadecimal digits");
+        }
+        if (token.role() != Role.ADMIN && token.role() != Role.READ && token.role() != Role.INGEST) {
+            throw AustralisException.invalid("the role of a token is admin, read or ingest");
+        }
+        if (token.role() != Role.INGEST && !token.sites().isEmpty()) {
+            throw AustralisException.invalid("only an ingest token has sites, but the role is "
+                    + token.role().formatName());
+        }
+        if (token.sites().size() > MAX_SITE_COUNT
+                || token.sites().stream().anyMatch(site -> site.isEmpty() || site.length() > MAX_SITE_LENGTH)) {
+            throw AustralisException.invalid(
+                    "a token has at most " + MAX_SITE_COUNT + " sites of 1 to " + MAX_SITE_LENGTH + " characters");
+        }
+    }
+}

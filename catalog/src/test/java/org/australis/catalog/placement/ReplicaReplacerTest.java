@@ -1,0 +1,142 @@
+package org.australis.catalog.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.catalog.RingCluster.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.InMemoryCatalog;
+import org.australis.catalog.RingCluster;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.feed.FeedState;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReplicaReplacerTest {
+    private static final String LOST_NODE = "r01-n01";
+    private static final String SURVIVOR = "r02-n01";
+    private static final String NEW_NODE = "r01-n02";
+
+    private final RingCluster ring = new RingCluster(1, 2, 2);
+    private final InMemoryCatalog catalog = new InMemoryCatalog();
+    private final Map<String, Long> frontiersByNode = new TreeMap<>();
+    private final Map<String, MeasuredLoad> loadsByNode = new TreeMap<>();
+
+    @BeforeEach
+    void startCluster() {
+        catalog.put(
+                QueryEntry.KIND,
+                "q",
+                new QueryEntry(
+                        1,
+                        "q",
+                        "",
+                        PlacementFixture.createPlan(1, 1, null),
+                        List.of(),
+                        0,
+                        SECOND,
+                        Timestamps.END,
+                        false,
+                        List.of(new QueryEntry.ScanAssignment(SECOND, Long.MAX_VALUE)),
+                        List.of(new QueryEntry.StageAssignment(SECOND, List.of(List.of(LOST_NODE, SURVIVOR))))));
+        ring.startNodes(endpoint -> {
+            endpoint.rpc()
+                    .register(
+                            AdminMethods.PING,
+                            ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(true)));
+            endpoint.rpc()
+                    .register(
+                            MeasuredLoad.MEASURE_LOAD,
+                            _ -> CompletableFuture.completedFuture(
+                                    loadsByNode.getOrDefault(endpoint.name(), new MeasuredLoad(0, List.of()))));
+            new ReplicaReplacer(endpoint, catalog.createView(endpoint.scheduler(), 0), this::fetchStatuses).start();
+        });
+    }
+
+    @Test
+    void lostReplicaIsEvictedOnlyAfterItsReplacementHasCaughtUp() {
+        frontiersByNode.put(SURVIVOR, 100L);
+        frontiersByNode.put(NEW_NODE, 50L);
+        ring.world.getProcess(LOST_NODE).powerOff();
+        ring.world.runFor(60 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR);
+        ring.world.runFor(120 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR, NEW_NODE);
+        frontiersByNode.put(NEW_NODE, 100L);
+        ring.world.runFor(30 * SECOND);
+        assertThat(listReplicas()).containsExactly(NEW_NODE, SURVIVOR);
+        assertThat(catalog.getSnapshot().list(ReplacementEntry.KIND)).isEmpty();
+    }
+
+    @Test
+    void replicaLeavesABusyNodeOnceItsSuccessorHasCaughtUp() {
+        String busyNode = LOST_NODE;
+        frontiersByNode.putAll(Map.of(busyNode, 100L, SURVIVOR, 100L, NEW_NODE, 50L));
+        loadsByNode.put(busyNode, new MeasuredLoad(0.9, List.of(new MeasuredLoad.Replica("q", 0, 0, 0.6))));
+        ring.world.runFor(60 * SECOND);
+        assertThat(listReplicas()).containsExactly(busyNode, SURVIVOR, NEW_NODE);
+        frontiersByNode.put(NEW_NODE, 100L);
+        ring.world.runFor(60 * SECOND);
+        assertThat(listReplicas()).containsExactly(NEW_NODE, SURVIVOR);
+    }
+
+    @Test
+    void lastReplicaWithDataIsKeptAndItsReturnEndsTheReplacement() {
+        frontiersByNode.put(SURVIVOR, 0L);
+        frontiersByNode.put(NEW_NODE, 0L);
+        ring.world.getProcess(LOST_NODE).powerOff();
+        ring.world.runFor(600 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR, NEW_NODE);
+        frontiersByNode.put(LOST_NODE, 100L);
+        ring.world.getProcess(LOST_NODE).restart();
+        ring.world.runFor(30 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR);
+    }
+
+    @Test
+    void cutOffRegionKeepsItsReplicas() {
+        ring.world.getNetwork().isolate("r01");
+        ring.world.runFor(600 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR);
+    }
+
+    @Test
+    void regionWithoutACatalogMajorityReplacesNoOtherRegion() {
+        ring.world.getProcess(LOST_NODE).powerOff();
+        ring.world.getProcess(NEW_NODE).powerOff();
+        ring.world.runFor(1800 * SECOND);
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR);
+    }
+
+    private List<String> listReplicas() {
+        return catalog.getSnapshot().get(QueryEntry.KIND, "q").listOutputNodes();
+    }
+
+    private CompletableFuture<List<FragmentStatus>> fetchStatuses(String node) {
+        Long frontier = frontiersByNode.get(node);
+        return CompletableFuture.completedFuture(
+                frontier == null
+                        ? List.of()
+                        : List.of(new FragmentStatus(
+                                1,
+                                0,
+                                0,
+                                node,
+                                FeedState.STABLE,
+                                frontier,
+                                frontier,
+                                frontier,
+                                List.of(),
+                                0,
+                                0,
+                                "",
+                                false,
+                                null)));
+    }
+}

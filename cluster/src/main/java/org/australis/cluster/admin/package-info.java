@@ -1,2 +1,0 @@
-/** The administrative calls that every node serves: SQL statements, descriptions, reference tables and status. */
-package org.australis.cluster.admin;

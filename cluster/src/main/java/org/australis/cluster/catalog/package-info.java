@@ -1,2 +1,0 @@
-/** The catalog: a Raft-replicated map of which every node stores a copy. */
-package org.australis.cluster.catalog;

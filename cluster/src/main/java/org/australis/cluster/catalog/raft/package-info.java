@@ -1,2 +1,0 @@
-/** The voters of the catalog: MicroRaft over the node's scheduler, storage and sessions. */
-package org.australis.cluster.catalog.raft;

@@ -1,8 +1,0 @@
-package org.australis.cluster.ingest;
-
-/** The state of a stream. The ordinals are part of the log format. */
-public enum StreamState {
-    ACTIVE,
-    PAUSED,
-    CLOSED
-}

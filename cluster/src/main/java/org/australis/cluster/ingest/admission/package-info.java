@@ -1,2 +1,0 @@
-/** Decides what enters an ingest log: validation of segments, first content wins, and the sessions of sources. */
-package org.australis.cluster.ingest.admission;

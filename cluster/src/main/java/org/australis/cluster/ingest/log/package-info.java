@@ -1,2 +1,0 @@
-/** The entries of an ingest log, and the chunk files that hold them. */
-package org.australis.cluster.ingest.log;

@@ -1,2 +1,0 @@
-/** The replicated ingest log. */
-package org.australis.cluster.ingest;

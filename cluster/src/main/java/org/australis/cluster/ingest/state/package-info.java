@@ -1,2 +1,0 @@
-/** The state that follows from a prefix of the ingest log: streams, their covered spans, and fences. */
-package org.australis.cluster.ingest.state;

@@ -1,2 +1,0 @@
-/** One member's copy of a partition: the log, the segments offered outside it, and the view that scans read. */
-package org.australis.cluster.ingest.store;

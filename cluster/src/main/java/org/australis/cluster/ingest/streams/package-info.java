@@ -1,2 +1,0 @@
-/** Creating, pausing and closing streams: the calls to a partition's primary, and the caller's side of them. */
-package org.australis.cluster.ingest.streams;

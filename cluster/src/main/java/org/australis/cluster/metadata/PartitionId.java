@@ -1,9 +1,0 @@
-package org.australis.cluster.metadata;
-
-/** The ingest partition of a table in a region. */
-public record PartitionId(String table, String region) {
-    @Override
-    public String toString() {
-        return table + "/" + region;
-    }
-}

@@ -1,9 +1,0 @@
-package org.australis.cluster.metadata;
-
-import org.australis.cluster.catalog.CatalogKind;
-
-/** The one entry that every creation and removal of a table, view or query rewrites, which serializes them. */
-public record SchemaEntry(long lastQueryId) {
-    public static final CatalogKind<SchemaEntry> KIND = new CatalogKind<>("schema", SchemaEntry.class);
-    public static final String NAME = "cluster";
-}

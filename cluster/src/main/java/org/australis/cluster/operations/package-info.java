@@ -1,2 +1,0 @@
-/** Draining and removing nodes, and the check that nodes are safe to stop. */
-package org.australis.cluster.operations;

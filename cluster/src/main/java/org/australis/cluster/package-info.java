@@ -1,2 +1,0 @@
-/** Ingest log, catalog, placement, fragment hosting and recovery. */
-package org.australis.cluster;

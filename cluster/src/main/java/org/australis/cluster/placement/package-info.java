@@ -1,2 +1,0 @@
-/** Chooses the nodes of a query's fragments, and divides its delay bound among them. */
-package org.australis.cluster.placement;

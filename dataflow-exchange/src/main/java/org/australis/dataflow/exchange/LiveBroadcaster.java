@@ -1,0 +1,253 @@
+package org.australis.dataflow.exchange;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.feed.FeedMessage;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.Segment;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pushes one feed's live segments to its subscribers. A short history lets a subscriber that connects or regains credit
+ * continue without a gap. One that falls further behind skips segments, so it delays no one and holds no memory.
+ */
+public final class LiveBroadcaster {
+    private static final long HISTORY_NANOS = 3 * Timestamps.SECOND;
+    private static final long HISTORY_BYTES = 512 << 10;
+    private static final int CONFIRMATION_BYTES = 96;
+
+    /** It is its own encoder, because a method reference would be allocated for each subscriber. */
+    private record Entry(FeedMessage message, long end, long publishNanos, int byteCount)
+            implements Consumer<WireWriter> {
+        @Override
+        public void accept(WireWriter writer) {
+            message.write(writer);
+        }
+    }
+
+    private static final class Subscriber {
+        final Session session;
+        final long from;
+        long nextSequence;
+        boolean skippedSegments = true;
+        boolean needsProgress = true;
+        List<MissingInput> lastMissing = List.of();
+
+        Subscriber(Session session, long from, long nextSequence) {
+            this.session = session;
+            this.from = from;
+            this.nextSequence = nextSequence;
+        }
+    }
+
+    private final Endpoint endpoint;
+    private final Map<Session, Subscriber> subscribers = new LinkedHashMap<>();
+    private final ArrayList<Entry> history = new ArrayList<>();
+    private long firstSequence;
+    private long historyBytes;
+    private long stableFrontier;
+    private long liveFrontier;
+    private boolean pushedLastStableSegment = true;
+    private List<MissingInput> stalledOn = List.of();
+    private @Nullable String failure;
+    private long replacementBoundary = Timestamps.END;
+    private int absentWeight = FeedMessage.Progress.NO_SEGMENT;
+    private boolean isBusy;
+    private boolean progressScheduled;
+
+    public LiveBroadcaster(Endpoint endpoint, long stableFrontier) {
+        this.endpoint = endpoint;
+        this.stableFrontier = stableFrontier;
+        liveFrontier = stableFrontier;
+    }
+
+    public boolean hasSubscribers() {
+        return !subscribers.isEmpty();
+    }
+
+    public void addSubscriber(Session session, long from) {
+        expireHistory();
+        subscribers.put(session, new Subscriber(session, from, firstSequence));
+        onWritable(session);
+    }
+
+    public void removeSubscriber(Session session) {
+        subscribers.remove(session);
+    }
+
+    public void onWritable(Session session) {
+        Subscriber subscriber = subscribers.get(session);
+        if (subscriber != null) {
+            sendPending(subscriber);
+        }
+    }
+
+    /** Pushes a segment, unless it is stable backlog, which is only announced. */
+    public void publish(Segment segment, long originNanos, boolean isRevision) {
+        if (segment.isStable()) {
+            pushedLastStableSegment = originNanos != OriginTimeline.NO_ORIGIN
+                    || (pushedLastStableSegment && (segment.getRowCount() == 0 || segment.to() == Timestamps.END));
+            if (!pushedLastStableSegment) {
+                announceStableFrontier(segment.to());
+                return;
+            }
+            stableFrontier = Math.max(stableFrontier, segment.to());
+        }
+        if (segment.to() > liveFrontier) {
+            liveFrontier = segment.to();
+            setAbsentWeight(MissingInputs.weighAbsentInput(segment.missing()));
+        }
+        pushMessage(
+                new FeedMessage.Data(segment.loadIntoMemory(), originNanos, isRevision),
+                segment.to(),
+                segment.estimateBytes());
+    }
+
+    /** Declares that the tentative segments of a span are stable, and with them everything before it. */
+    public void publishConfirmation(Span span, long digest) {
+        stableFrontier = Math.max(stableFrontier, span.to());
+        pushMessage(new FeedMessage.Confirm(span, digest), span.to(), CONFIRMATION_BYTES);
+    }
+
+    private void pushMessage(FeedMessage message, long end, int byteCount) {
+        expireHistory();
+        history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount));
+        historyBytes += byteCount;
+        sendToAll();
+    }
+
+    /** Declares that everything before {@code frontier} can be fetched as stable. */
+    public void announceStableFrontier(long frontier) {
+        if (frontier > stableFrontier) {
+            stableFrontier = frontier;
+            liveFrontier = Math.max(liveFrontier, frontier);
+            scheduleProgress();
+        }
+    }
+
+    /** Declares that no input reaches the producer or, with an empty list, that some does. */
+    public void setStalledOn(List<MissingInput> unreachableInput) {
+        if (!stalledOn.equals(unreachableInput)) {
+            stalledOn = unreachableInput;
+            scheduleProgress();
+        }
+    }
+
+    /** Declares whether output is late for lack of processing time, so that consumers wait for it. */
+    public void setBusy(boolean newIsBusy) {
+        if (isBusy != newIsBusy) {
+            isBusy = newIsBusy;
+            scheduleProgress();
+        }
+    }
+
+    /** Declares where a later version of the query takes over. {@code Timestamps.END} means that none does. */
+    public void announceReplacement(long boundary) {
+        if (boundary != replacementBoundary) {
+            replacementBoundary = boundary;
+            scheduleProgress();
+        }
+    }
+
+    /** Declares why the producer has stopped or, with an empty reason, that it has not. */
+    public void announceFailure(String reason) {
+        if (!reason.equals(Objects.requireNonNullElse(failure, ""))) {
+            failure = reason;
+            scheduleProgress();
+        }
+    }
+
+    /** Closes the sessions. Their consumers subscribe again. */
+    public void close() {
+        subscribers.keySet().forEach(Session::close);
+        subscribers.clear();
+    }
+
+    /** The other subscribers see it in the segment. */
+    private void setAbsentWeight(int weight) {
+        if (weight != absentWeight) {
+            absentWeight = weight;
+            subscribers.values().forEach(subscriber -> subscriber.needsProgress |= subscriber.from == Timestamps.END);
+        }
+    }
+
+    private void scheduleProgress() {
+        subscribers.values().forEach(subscriber -> subscriber.needsProgress = true);
+        if (!progressScheduled) {
+            progressScheduled = true;
+            endpoint.scheduler().execute(() -> {
+                progressScheduled = false;
+                sendToAll();
+            });
+        }
+    }
+
+    private void sendToAll() {
+        for (Subscriber subscriber : subscribers.values()) {
+            sendPending(subscriber);
+        }
+    }
+
+    private void sendPending(Subscriber subscriber) {
+        Session session = subscriber.session;
+        if (subscriber.nextSequence < firstSequence) {
+            subscriber.nextSequence = firstSequence;
+            subscriber.skippedSegments = true;
+            subscriber.needsProgress = true;
+        }
+        while (session.isWritable() && subscriber.nextSequence < firstSequence + history.size()) {
+            Entry entry = history.get((int) (subscriber.nextSequence++ - firstSequence));
+            if (entry.end() > subscriber.from) {
+                sendEntry(subscriber, entry);
+            }
+        }
+        if (subscriber.needsProgress && session.isWritable()) {
+            session.send(new FeedMessage.Progress(
+                    stableFrontier,
+                    liveFrontier,
+                    stalledOn,
+                    subscriber.skippedSegments && subscriber.from != Timestamps.END,
+                    absentWeight,
+                    isBusy)::write);
+            subscriber.needsProgress = false;
+            subscriber.skippedSegments = false;
+            if (replacementBoundary != Timestamps.END) {
+                session.send(new FeedMessage.Replaced(replacementBoundary)::write);
+            }
+            if (failure != null) {
+                session.send(new FeedMessage.Failed(failure)::write);
+            }
+        }
+    }
+
+    private static void sendEntry(Subscriber subscriber, Entry entry) {
+        if (entry.message() instanceof FeedMessage.Data data && !data.segment().isStable()) {
+            if (data.segment().missing().equals(subscriber.lastMissing)) {
+                subscriber.session.send(FeedMessage.Continuation.of(data)::write);
+                return;
+            }
+            subscriber.lastMissing = data.segment().missing();
+        }
+        subscriber.session.send(entry);
+    }
+
+    private void expireHistory() {
+        long oldestNanos = endpoint.monotonicNanos() - HISTORY_NANOS;
+        while (!history.isEmpty()
+                && (historyBytes > HISTORY_BYTES || history.getFirst().publishNanos() < oldestNanos)) {
+            historyBytes -= history.removeFirst().byteCount();
+            firstSequence++;
+        }
+    }
+}

@@ -1,0 +1,391 @@
+package org.australis.dataflow.feed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.australis.core.io.Capacities;
+import org.australis.core.io.Storage;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of one fragment's output: a contiguous stable prefix and, beyond it, tentative segments and stable ones
+ * that arrived early. The producer and each consumer hold one. Memory does not grow with the rows held.
+ */
+public final class Feed {
+    /** A spilled segment has about the size of a block, and moving it takes a read and a write. */
+    private static final int MAX_MOVED_SEGMENT_COUNT = 16;
+
+    private final SegmentLog log;
+    private final Overlay overlay;
+    private final FollowedView followedView = new FollowedView();
+    private final int stepRowCount;
+    private final int prefetchBytes;
+    private long liveFrontier;
+    private long quotaBytes = Long.MAX_VALUE;
+    private long evictedEnd = Timestamps.BEGINNING;
+    private @Nullable Runnable deferralListener;
+
+    public Feed(Storage storage, String directory, long start) {
+        this(storage, directory, start, Capacities.DEFAULT);
+    }
+
+    /** Opens the feed in a directory. Stored stable segments that are contiguous from {@code start} are kept. */
+    public Feed(Storage storage, String directory, long start, Capacities capacities) {
+        this(storage, directory, start, start, capacities);
+    }
+
+    /** Opens a feed whose stable prefix has been synced up to {@code syncedEnd}. What it lacks of that is damaged. */
+    public Feed(Storage storage, String directory, long start, long syncedEnd, Capacities capacities) {
+        stepRowCount = capacities.stepRowCount();
+        prefetchBytes = capacities.getPrefetchBytes();
+        log = new SegmentLog(storage, directory + "/stable", start, syncedEnd, capacities.blockBytes());
+        overlay = new Overlay(storage, directory + "/tentative", capacities.blockBytes());
+        liveFrontier = log.getEnd();
+    }
+
+    /** Returns {@link Capacities#stepRowCount}. */
+    public int getStepRowCount() {
+        return stepRowCount;
+    }
+
+    public long getRetainedFrom() {
+        return log.getStart();
+    }
+
+    public long getStableFrontier() {
+        return log.getEnd();
+    }
+
+    /** Returns the end of the newest segment. */
+    public long getLiveFrontier() {
+        return liveFrontier;
+    }
+
+    /** Returns what the newest segment lacks. */
+    public List<MissingInput> getMissingAtLiveFrontier() {
+        Segment last = overlay.findLast();
+        return last == null ? List.of() : MissingInputs.mergeReturnedInput(last.missing());
+    }
+
+    /** Returns the start of the first stable segment beyond the stable frontier, or {@code Timestamps.END}. */
+    public long findEarlyStableStart() {
+        return overlay.findFirstStableStart();
+    }
+
+    /** Returns the parts of a span for which the feed has no segment. */
+    public List<Span> findGaps(long from, long to) {
+        return overlay.findGaps(Math.max(from, log.getEnd()), to);
+    }
+
+    /**
+     * Merges a segment. Stable content is never replaced. Tentative content is replaced by stable content, by content
+     * from which less input is absent and, if {@code isRevision}, by content from which as much is absent.
+     *
+     * @return the spans whose rows or absent input have changed, which includes spans that had no segment
+     */
+    public List<Span> accept(Segment segment, boolean isRevision) {
+        if (segment.to() <= log.getEnd()) {
+            return List.of();
+        }
+        followedView.recordSegment(segment);
+        boolean isNewest = segment.from() >= liveFrontier;
+        liveFrontier = Math.max(liveFrontier, segment.to());
+        Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
+        if (isNewest || overlay.isEmpty()) {
+            store(incoming);
+            return List.of(new Span(incoming.from(), incoming.to()));
+        }
+        SpanSet replaced = new SpanSet();
+        SpanSet changed = new SpanSet();
+        for (Span gap : overlay.findGaps(incoming.from(), incoming.to())) {
+            replaced.add(gap.from(), gap.to());
+            changed.add(gap.from(), gap.to());
+        }
+        int weight = MissingInputs.weighAbsentInput(incoming.missing());
+        for (Segment overlapping : overlay.findOverlapping(incoming.from(), incoming.to())) {
+            Segment old = overlapping.slice(incoming.from(), incoming.to());
+            int oldWeight = MissingInputs.weighAbsentInput(old.missing());
+
+            if (weight < oldWeight || (weight == oldWeight && weight > 0 && winsTie(incoming, old, isRevision))) {
+                replaced.add(old.from(), old.to());
+                changed.add(old.from(), old.to());
+            } else if (incoming.isStable() && !old.isStable()) {
+                replaced.add(old.from(), old.to());
+                // Complete input can still differ from what commits, after a change of the ingest primary.
+                if (haveDifferentRows(old, incoming)) {
+                    changed.add(old.from(), old.to());
+                }
+            }
+        }
+        for (Span span : replaced.toList()) {
+            store(incoming.slice(span.from(), span.to()));
+        }
+        return changed.toList();
+    }
+
+    /**
+     * Returns a revision of the stored version, followed by those of its parts that weigh more, with the stored label. A
+     * revision can list both a fragment and the sites that its absence had hidden. It can also lack input that the stored
+     * version had, if an upstream version was replaced; the stored label is then false for its rows, and is not applied.
+     */
+    public List<Segment> labelAsImprovement(Segment revision) {
+        int weight = MissingInputs.weighAbsentInput(revision.missing());
+        List<Segment> parts = new ArrayList<>(List.of(revision));
+        for (Segment old : overlay.findOverlapping(revision.from(), revision.to())) {
+            int oldWeight = MissingInputs.weighAbsentInput(old.missing());
+            if (oldWeight < weight && MissingInputs.coversAbsentInput(old.missing(), revision.missing())) {
+                parts.add(revision.slice(old.from(), old.to()).withMissing(old.missing()));
+            }
+        }
+        return parts;
+    }
+
+    /**
+     * Makes the segments of a span stable, if they are complete and their rows have the digest of the stable rows.
+     *
+     * @return whether the whole span is stable now
+     */
+    public boolean confirm(Span span, long digest) {
+        if (span.from() < log.getEnd()
+                || !overlay.findGaps(span.from(), span.to()).isEmpty()) {
+            return span.to() <= log.getEnd();
+        }
+        long storedDigest = 0;
+        for (Segment stored : overlay.findOverlapping(span.from(), span.to())) {
+            if (MissingInputs.weighAbsentInput(stored.missing()) > 0) {
+                return false;
+            }
+            storedDigest += stored.slice(span.from(), span.to()).computeDigest();
+        }
+        if (storedDigest != digest) {
+            return false;
+        }
+        overlay.markStable(span.from(), span.to());
+        extendStablePrefix();
+        return true;
+    }
+
+    /** Returns the parts of a segment's span in which the feed lacks input that the segment has. */
+    public List<Span> findSpansLackingInputOf(Segment segment) {
+        List<Span> spans = new ArrayList<>();
+        for (Segment old : overlay.findOverlapping(segment.from(), segment.to())) {
+            if (MissingInputs.lacksOtherInput(old.missing(), segment.missing())) {
+                spans.add(new Span(Math.max(old.from(), segment.from()), Math.min(old.to(), segment.to())));
+            }
+        }
+        return spans;
+    }
+
+    /** Stores the {@link #findSpansLackingInputOf} a tentative segment, however much else it lacks, and returns them. */
+    public List<Span> replaceSpansLackingInputOf(Segment segment) {
+        List<Span> spans = findSpansLackingInputOf(segment);
+        spans.forEach(span -> store(segment.slice(span.from(), span.to())));
+        return spans;
+    }
+
+    /** Returns the parts of the segments in {@code [from, to)}, in time order. Gaps are omitted. */
+    public List<Segment> read(long from, long to) {
+        List<Segment> segments = new ArrayList<>();
+        log.read(from, to, segments);
+        if (to > log.getEnd() && from < to) {
+            for (Segment segment : overlay.findOverlapping(from, to)) {
+                segments.add(segment.slice(from, to));
+            }
+        }
+        return segments;
+    }
+
+    /**
+     * Calls back, possibly at once, when the stable block at {@code from} and the blocks up to the callback's argument can
+     * be read without waiting for the disk. That holds only during the callback. The feed may be trimmed or closed by then.
+     */
+    public void prefetch(long from, LongConsumer callback) {
+        log.prefetch(from, prefetchBytes, callback);
+    }
+
+    /** Returns a time in {@code (from, limit]} up to which the feed holds one block, or about {@code maxRowCount} rows. */
+    public long findStepEnd(long from, long limit, int maxRowCount) {
+        long cursor = from < log.getEnd() ? log.findBlockEnd(from) : from;
+        if (cursor < log.getEnd() || cursor >= limit) {
+            return Math.min(cursor, limit);
+        }
+        long rowCount = 0;
+        for (Segment segment : overlay.findOverlapping(cursor, limit)) {
+            rowCount += segment.getRowCount() + 1L;
+            if (rowCount >= maxRowCount) {
+                return Math.min(segment.to(), limit);
+            }
+        }
+        return limit;
+    }
+
+    /** Returns the first time in {@code (from, limit]} at which a gap begins or ends, or the absent input changes. */
+    public long findAbsenceChange(long from, long limit) {
+        if (limit <= log.getEnd()) {
+            return limit;
+        }
+        long cursor = Math.max(from, log.getEnd());
+        List<MissingInput> missing = List.of();
+        for (Segment segment : overlay.findOverlapping(cursor, limit)) {
+
+            if (cursor == from && segment.from() > from) {
+                return segment.from();
+            }
+            if (cursor > from
+                    && (segment.from() > cursor || !MissingInputs.haveSameAbsentInput(segment.missing(), missing))) {
+                return cursor;
+            }
+            missing = segment.missing();
+            cursor = segment.to();
+        }
+        return cursor == from ? limit : Math.min(cursor, limit);
+    }
+
+    /** Discards the stable segments before {@code time}. Under a quota, this may advance the stable frontier. */
+    public void trim(long time) {
+        log.trim(time);
+        extendStablePrefix();
+    }
+
+    /**
+     * Bounds the early stable segments that one call moves to the stable prefix. Where some remain, the feed calls
+     * {@code listener}, which must arrange a later call of {@link #extendStablePrefix}.
+     */
+    public void setDeferralListener(Runnable listener) {
+        deferralListener = listener;
+    }
+
+    /** Moves the stable segments that follow the stable prefix to it, as far as the quota allows. */
+    public void extendStablePrefix() {
+        int movedCount = 0;
+        for (Segment next = overlay.findStartingAt(log.getEnd());
+                next != null && next.isStable() && !isStablePrefixFull();
+                next = overlay.findStartingAt(log.getEnd())) {
+            if (deferralListener != null && movedCount++ == MAX_MOVED_SEGMENT_COUNT) {
+                deferralListener.run();
+                return;
+            }
+            appendStable(next.loadIntoMemory());
+        }
+    }
+
+    /** Continues at {@code time} if the stable prefix ends before it. The owner needs nothing earlier any more. */
+    public void skipTo(long time) {
+        if (time > log.getEnd()) {
+            log.skipTo(time);
+            continueAtLogEnd();
+        }
+    }
+
+    /** Like {@link #skipTo}, but keeps the stable prefix, and leaves a damaged span before {@code time}. */
+    public void skipDamagedSpan(long time) {
+        if (time > log.getEnd()) {
+            log.appendGap(time);
+            continueAtLogEnd();
+        }
+    }
+
+    /** Returns the parts of {@code [from, to)} that are known to be unreadable, although they are in the stable prefix. */
+    public List<Span> findDamagedSpans(long from, long to) {
+        return log.findDamagedSpans(from, to);
+    }
+
+    /** Stores consecutive stable segments for a damaged span. */
+    public void repair(List<Segment> segments) {
+        log.repair(segments);
+    }
+
+    /** Verifies the next few blocks of the stable prefix, so that damage is found before a reader needs them. */
+    public void scrubNextBlocks() {
+        log.scrubNextBlocks();
+    }
+
+    /**
+     * Limits the size of a consumer's feed. The stable prefix grows only up to the quota, and later segments wait beyond
+     * it. If those exceed the rest of the quota, the ones before {@code neededFrom} are evicted, to be fetched again.
+     */
+    public void applyQuota(long newQuotaBytes, long neededFrom) {
+        quotaBytes = newQuotaBytes;
+        if (!overlay.isEmpty()
+                && neededFrom > evictedEnd
+                && log.countBytes() + overlay.getSpilledBytes() >= quotaBytes) {
+            overlay.removeBefore(neededFrom);
+            evictedEnd = neededFrom;
+        }
+    }
+
+    /**
+     * Notes that the consumer has read up to {@code time}. While the storage is congested, such segments beyond the stable
+     * prefix are evicted instead of written, to be fetched again.
+     */
+    public void recordConsumption(long time) {
+        overlay.allowEvictionBefore(time);
+    }
+
+    /** Returns the time before which a gap may be due to the quota or to congestion. */
+    public long getEvictedEnd() {
+        return Math.max(evictedEnd, overlay.getEvictedEnd());
+    }
+
+    public boolean isStablePrefixFull() {
+        return log.countBytes() >= quotaBytes;
+    }
+
+    /** Returns whether enough of the quota is free to make a fetch worth its start. */
+    public boolean hasSpaceForBacklog() {
+        return log.countBytes() <= quotaBytes / 2;
+    }
+
+    /** Returns a future that completes when the stable prefix is durable. Calls must not overlap. */
+    public CompletableFuture<Void> sync() {
+        return log.sync();
+    }
+
+    /** Closes the files. The synced stable prefix stays on disk. */
+    public void close() {
+        log.close();
+        overlay.removeBefore(Timestamps.END);
+    }
+
+    /** Of two views that lack as much, the one that the feed has followed wins, so rows that it has shown do not vanish. */
+    private boolean winsTie(Segment incoming, Segment old, boolean isRevision) {
+        boolean continuesView = followedView.isContinuedBy(incoming);
+        if (continuesView != followedView.isContinuedBy(old)) {
+            return continuesView;
+        }
+        return isRevision && haveDifferentRows(old, incoming);
+    }
+
+    private static boolean haveDifferentRows(Segment old, Segment incoming) {
+        return old.computeDigest() != incoming.slice(old.from(), old.to()).computeDigest();
+    }
+
+    /** Replaces the content of a span between the stable and live frontiers, whichever input it lacks. */
+    public void store(Segment segment) {
+        if (!segment.isStable() || segment.from() > log.getEnd() || isStablePrefixFull()) {
+            overlay.put(segment);
+        } else {
+            appendStable(segment);
+            extendStablePrefix();
+        }
+    }
+
+    private void continueAtLogEnd() {
+        overlay.removeBefore(log.getEnd());
+        liveFrontier = Math.max(liveFrontier, log.getEnd());
+        extendStablePrefix();
+    }
+
+    private void appendStable(Segment segment) {
+        log.append(segment);
+        if (!overlay.isEmpty()) {
+            overlay.removeBefore(log.getEnd());
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package org.australis.dataflow.feed;
+
+import java.util.Objects;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The encoded rows of a segment, in memory or in a spill file. Slices of a segment share one payload. */
+final class Payload {
+    static final Payload EMPTY = new Payload(0, Timestamps.END, Timestamps.BEGINNING, new byte[0]);
+
+    private final int rowCount;
+    private final long minTime;
+    private final long maxTime;
+    private final int byteCount;
+    private byte @Nullable [] bytes;
+    private @Nullable RecordFile spillFile;
+    private long spillPosition;
+    private @Nullable Batch decodedRows;
+    /** {@link RowHash#computeDigest} of the rows, or 0 if it is not known. */
+    private long digest;
+
+    private Payload(int rowCount, long minTime, long maxTime, byte[] bytes) {
+        this.rowCount = rowCount;
+        this.minTime = minTime;
+        this.maxTime = maxTime;
+        this.bytes = bytes;
+        byteCount = bytes.length;
+    }
+
+    static Payload encode(Batch rows) {
+        if (rows.isEmpty()) {
+            return EMPTY;
+        }
+        long minTime = Timestamps.END;
+        long maxTime = Timestamps.BEGINNING;
+        for (int row = 0; row < rows.rowCount(); row++) {
+            minTime = Math.min(minTime, rows.times()[row]);
+            maxTime = Math.max(maxTime, rows.times()[row]);
+        }
+        return new Payload(rows.rowCount(), minTime, maxTime, BatchCodec.encode(rows));
+    }
+
+    static Payload read(WireReader reader) {
+        int rowCount = reader.readVarInt();
+        return rowCount == 0 ? EMPTY : new Payload(rowCount, reader.readLong(), reader.readLong(), reader.readBytes());
+    }
+
+    void write(WireWriter writer) {
+        writer.writeVarLong(rowCount);
+        if (rowCount > 0) {
+            writer.writeLong(minTime);
+            writer.writeLong(maxTime);
+            writer.writeBytes(loadBytes());
+        }
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    int getByteCount() {
+        return byteCount;
+    }
+
+    long getDigest() {
+        return digest;
+    }
+
+    void setDigest(long newDigest) {
+        if (rowCount > 0) {
+            digest = newDigest;
+        }
+    }
+
+    boolean isSpilled() {
+        return bytes == null;
+    }
+
+    boolean overlaps(long from, long to) {
+        return minTime < to && maxTime >= from;
+    }
+
+    boolean isWithin(long from, long to) {
+        return rowCount == 0 || (minTime >= from && maxTime < to);
+    }
+
+    /** Decodes the rows in a span. The decoded batch is kept while later rows remain, since they are read next. */
+    Batch decode(long from, long to) {
+        if (!overlaps(from, to)) {
+            return Batch.EMPTY;
+        }
+        Batch rows = decodedRows != null ? decodedRows : BatchCodec.decode(loadBytes());
+        decodedRows = maxTime >= to && bytes != null ? rows : null;
+        return isWithin(from, to) ? rows : rows.slice(from, to);
+    }
+
+    /** Moves the bytes from memory to a file. */
+    void spill(RecordFile file) {
+        if (bytes != null && rowCount > 0) {
+            spillPosition = file.append(bytes);
+            spillFile = file;
+            bytes = null;
+            decodedRows = null;
+        }
+    }
+
+    Payload loadIntoMemory() {
+        Payload copy = rowCount == 0 ? EMPTY : new Payload(rowCount, minTime, maxTime, loadBytes());
+        copy.setDigest(digest);
+        return copy;
+    }
+
+    private byte[] loadBytes() {
+        return bytes != null ? bytes : Objects.requireNonNull(spillFile).read(spillPosition);
+    }
+}

@@ -1,0 +1,39 @@
+package org.australis.dataflow;
+
+import java.util.List;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.lane.Lane;
+
+/**
+ * The state of a stable lane.
+ *
+ * @param cursor the boundary to which the pipeline has been advanced
+ * @param digest the {@link OutputDigest} of all output before {@code cursor}
+ * @param retainedFrom for each output, the start of the log that belongs to this checkpoint
+ * @param state empty if the query is dropped or has reached its replacement, so that nothing may be computed after {@code cursor}
+ */
+record Checkpoint(long cursor, long digest, List<Long> retainedFrom, byte[] state) {
+    static Checkpoint capture(Lane lane, boolean isFinished, OutputDigest digest, List<Long> retainedFrom) {
+        WireWriter state = new WireWriter();
+        if (!isFinished) {
+            lane.getPipeline().writeCheckpoint(state);
+        }
+        return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toByteArray());
+    }
+
+    byte[] encode() {
+        WireWriter writer = new WireWriter(state.length + 32 + Long.BYTES * retainedFrom.size());
+        writer.writeLong(cursor);
+        writer.writeLong(digest);
+        writer.writeList(retainedFrom, WireWriter::writeLong);
+        writer.writeBytes(state);
+        return writer.toByteArray();
+    }
+
+    static Checkpoint decode(byte[] bytes) {
+        WireReader reader = new WireReader(bytes);
+        return new Checkpoint(
+                reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), reader.readBytes());
+    }
+}

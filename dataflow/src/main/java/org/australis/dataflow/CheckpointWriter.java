@@ -1,0 +1,117 @@
+package org.australis.dataflow;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.feed.Feed;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.RetentionClock;
+import org.australis.transport.Endpoint;
+
+/** Schedules the checkpoints of one replica, saves one at a time, and decides how much output each retains. */
+final class CheckpointWriter {
+    private static final long PERIOD_NANOS = 10 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final ReplicaStore store;
+    private final ConsumerCheckpoints consumerCheckpoints;
+    private final DeployedQuery query;
+    private final QueryPlan.StageInput step;
+    private final RetentionClock retentionClock = new RetentionClock();
+
+    private long savedCursor;
+    private long dueNanos;
+    private boolean isSaving;
+
+    CheckpointWriter(
+            Endpoint endpoint,
+            ReplicaStore store,
+            ConsumerCheckpoints consumerCheckpoints,
+            DeployedQuery query,
+            QueryPlan.StageInput step,
+            long savedCursor) {
+        this.endpoint = endpoint;
+        this.store = store;
+        this.consumerCheckpoints = consumerCheckpoints;
+        this.query = query;
+        this.step = step;
+        this.savedCursor = savedCursor;
+        dueNanos = endpoint.monotonicNanos() + endpoint.environment().random().nextLong(PERIOD_NANOS);
+    }
+
+    long getSavedCursor() {
+        return savedCursor;
+    }
+
+    boolean isSaving() {
+        return isSaving;
+    }
+
+    /** Makes the next checkpoint due at once. */
+    void requestCheckpoint() {
+        dueNanos = 0;
+    }
+
+    /**
+     * Returns whether a checkpoint is due. If so, the caller must follow with {@link #saveCheckpoint},
+     * {@link #syncOutputs} or {@link #cancelSave}.
+     */
+    boolean tryBeginSave(long stableFrontier) {
+        if (isSaving || stableFrontier <= savedCursor || endpoint.monotonicNanos() < dueNanos) {
+            return false;
+        }
+        isSaving = true;
+        return true;
+    }
+
+    void cancelSave() {
+        isSaving = false;
+    }
+
+    /** Makes the output durable without a checkpoint. None is due until {@link #requestCheckpoint}. */
+    void syncOutputs(Consumer<RuntimeException> failureListener) {
+        dueNanos = Long.MAX_VALUE;
+        Futures.addCallbacks(store.syncOutputs(), _ -> isSaving = false, failureListener::accept);
+    }
+
+    /** {@code checkpointFactory} gets the time from which each output is retained. */
+    void saveCheckpoint(
+            long cursor,
+            Function<List<Long>, Checkpoint> checkpointFactory,
+            LongConsumer savedListener,
+            Consumer<RuntimeException> failureListener) {
+        List<Long> retainedFrom = new ArrayList<>();
+        for (Feed feed : store.getOutputs()) {
+            retainedFrom.add(
+                    Math.max(feed.getRetainedFrom(), Math.min(cursor, findNeededFrom(retainedFrom.size(), cursor))));
+        }
+        Futures.addCallbacks(
+                store.save(checkpointFactory.apply(retainedFrom)),
+                _ -> {
+                    isSaving = false;
+                    savedCursor = cursor;
+                    dueNanos = endpoint.monotonicNanos() + PERIOD_NANOS;
+                    savedListener.accept(cursor);
+                },
+                failureListener::accept);
+    }
+
+    /** Returns the start of the output that consumers or the record still need. */
+    private long findNeededFrom(int partition, long cursor) {
+        int consumerStage = query.findConsumerStage(step);
+        if (consumerStage >= 0) {
+            return consumerCheckpoints.findOldest(query, consumerStage, partition);
+        }
+        return cursor == Timestamps.END
+                ? Timestamps.BEGINNING
+                : Timestamps.subtract(
+                        retentionClock.advanceTime(
+                                cursor, endpoint.environment().clock().wallNanos()),
+                        query.getEntry().retentionNanos());
+    }
+}

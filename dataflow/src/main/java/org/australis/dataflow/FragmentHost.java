@@ -1,0 +1,305 @@
+package org.australis.dataflow;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.placement.MeasuredLoad;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FeedProvider;
+import org.australis.dataflow.deployment.FragmentFailures;
+import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.lane.StepResources;
+import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.scan.ScanHost;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.LocalPartitions;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps this node's stage replicas in line with the catalog, and serves their output and that of scans. */
+public final class FragmentHost {
+    private static final Logger LOG = LoggerFactory.getLogger(FragmentHost.class);
+    private static final long POLL_PERIOD_NANOS = 50 * Timestamps.MILLISECOND;
+    private static final long RESTART_PERIOD_NANOS = Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final StepResources resources;
+    private final ScanHost scans;
+    private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
+    private final IngestFloors ingestFloors;
+    private final FailureRecorder failures;
+    private final LostRecordHandler lostRecordHandler;
+    private final Map<Long, DeployedQuery> queries = new TreeMap<>();
+    private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
+    private final Map<FragmentId, StageReplica> replicas = new LinkedHashMap<>();
+    private final RedoExchange redoExchange;
+    private long nextRestartNanos;
+    private int scrubCount;
+    private boolean isPolling;
+    private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
+
+    public FragmentHost(
+            Endpoint endpoint, Catalog catalog, LocalPartitions partitions, LostRecordHandler lostRecordHandler) {
+        this.endpoint = endpoint;
+        this.lostRecordHandler = lostRecordHandler;
+        this.catalog = catalog;
+        failures = new FailureRecorder(endpoint.name(), catalog);
+        redoExchange = new RedoExchange(endpoint, replicas);
+        resources = new StepResources(endpoint.scheduler());
+        scans = new ScanHost(endpoint, resources, partitions);
+        ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
+    }
+
+    public void start() {
+        Scheduler scheduler = endpoint.scheduler();
+        endpoint.messenger().listen(Service.FEED, _ -> new FeedSessionHandler(this));
+        endpoint.messenger()
+                .listen(
+                        Service.REPLICA_RECOVERY,
+                        _ -> new ReplicaUpload(
+                                this, scheduler, endpoint.capacities().blockBytes()));
+        LoadMeter meter = new LoadMeter(endpoint.environment().clock());
+        endpoint.rpc()
+                .register(
+                        MeasuredLoad.MEASURE_LOAD,
+                        _ -> CompletableFuture.completedFuture(meter.takeLoad(scans, replicas, queries)));
+        catalog.addListener(this::applyCatalog);
+        applyCatalog(catalog.getSnapshot());
+        scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
+
+        scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
+            ingestFloors.shareReports();
+            ingestFloors.updateFloors(queries);
+        });
+    }
+
+    /** Completes when this node first runs or reads a scan, which is where the large flows of rows are. */
+    public CompletableFuture<Void> awaitFirstScan() {
+        return firstScan;
+    }
+
+    public List<ClusterStatus.FragmentStatus> listStatuses() {
+        return replicas.values().stream()
+                .filter(replica -> !replica.isClosed())
+                .map(StageReplica::getStatus)
+                .toList();
+    }
+
+    public WorkMeter getWorkMeter() {
+        return resources.meter();
+    }
+
+    /** Returns whether the live output of some scan or replica is late for lack of processing time on this node. */
+    public boolean isOverloaded() {
+        return scans.getBusyCount() > 0 || replicas.values().stream().anyMatch(StageReplica::isOverloaded);
+    }
+
+    @Nullable
+    StageReplica findReplica(FragmentId id) {
+        StageReplica replica = replicas.get(id);
+        return replica == null || replica.isClosed() ? null : replica;
+    }
+
+    @Nullable
+    FeedProvider findProvider(FeedId feed, long consumerFrontier) {
+        startPolling();
+        if (feed instanceof FeedId.Scan) {
+            firstScan.complete(null);
+        }
+        DeployedQuery query = queries.get(feed.queryId());
+        if (query == null) {
+            return null;
+        }
+        QueryPlan.StageInput producer = query.getProducer(feed);
+        return switch (feed) {
+            case FeedId.Stage stage ->
+                findReplica(new FragmentId(stage.queryId(), producer.index(), stage.partition()));
+            case FeedId.Scan scan -> query.isRunning() ? scans.findOrStart(query, scan, consumerFrontier) : null;
+        };
+    }
+
+    boolean isQueryOutput(FeedId feed) {
+        DeployedQuery query = queries.get(feed.queryId());
+        return query != null
+                && feed instanceof FeedId.Stage stage
+                && stage.stage() == query.getEntry().stages().size() - 1
+                && stage.consumerPartition() == 0;
+    }
+
+    void recordConsumerCheckpoint(FeedId feed, String consumerNode, long time) {
+        DeployedQuery query = queries.get(feed.queryId());
+        if (query != null) {
+            int stage = query.findConsumerStage(query.getProducer(feed));
+            FragmentId consumer = new FragmentId(feed.queryId(), stage, feed.consumerPartition());
+            consumerCheckpoints.record(
+                    new ConsumerCheckpoints.Report(new ConsumerCheckpoints.Replica(consumer, consumerNode), time));
+        }
+    }
+
+    private void applyCatalog(CatalogSnapshot snapshot) {
+        Set<Long> queryIds = new HashSet<>();
+        assignedFragments.clear();
+        for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
+            queryIds.add(entry.id());
+            DeployedQuery query =
+                    queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities()));
+            query.update(entry);
+            collectAssignments(query);
+        }
+        queries.keySet().retainAll(queryIds);
+        consumerCheckpoints.retainQueries(queryIds);
+        scans.retainQueries(queryId -> queryIds.contains(queryId)
+                && Objects.requireNonNull(queries.get(queryId)).isRunning());
+        failures.applyCatalog(queries, assignedFragments);
+        for (FragmentId id : List.copyOf(replicas.keySet())) {
+            if (!assignedFragments.contains(id)) {
+                Objects.requireNonNull(replicas.remove(id)).close();
+                endpoint.storage().delete(id.toDirectory());
+            }
+        }
+        deleteUnassignedDirectories(
+                queryIds.stream().mapToLong(Long::longValue).max().orElse(-1));
+        replicas.values().forEach(StageReplica::applyCatalog);
+        startReplicas();
+        if (snapshot.getVersion() > 0) {
+            ingestFloors.updateFloors(queries);
+        }
+    }
+
+    private void collectAssignments(DeployedQuery query) {
+        QueryEntry entry = query.getEntry();
+        for (int stage = query.findFirstHostedStage(); stage < entry.stages().size(); stage++) {
+            List<List<String>> replicasByPartition = entry.stages().get(stage).replicasByPartition();
+            for (int partition = 0; partition < replicasByPartition.size(); partition++) {
+                if (replicasByPartition.get(partition).contains(endpoint.name())) {
+                    assignedFragments.add(new FragmentId(entry.id(), stage, partition));
+                }
+            }
+        }
+    }
+
+    /** Deletes what was unassigned while the node was down. Query ids ascend, so a larger id may be one not yet known. */
+    private void deleteUnassignedDirectories(long maxQueryId) {
+        Set<String> assignedDirectories =
+                assignedFragments.stream().map(FragmentId::toDirectory).collect(Collectors.toSet());
+        for (String name : endpoint.storage().list(FragmentId.ROOT_DIRECTORY)) {
+            String directory = FragmentId.ROOT_DIRECTORY + "/" + name;
+            if (!assignedDirectories.contains(directory)
+                    && Long.parseLong(name.substring(0, name.indexOf('-'))) <= maxQueryId) {
+                endpoint.storage().delete(directory);
+            }
+        }
+    }
+
+    /** Starts one replica per turn of the event loop, since restoring one can take many milliseconds. */
+    private void startReplicas() {
+        nextRestartNanos = endpoint.monotonicNanos() + RESTART_PERIOD_NANOS;
+        startNextReplica(new ArrayDeque<>(
+                assignedFragments.stream().filter(id -> findReplica(id) == null).toList()));
+    }
+
+    private void startNextReplica(ArrayDeque<FragmentId> pendingIds) {
+        FragmentId id = pendingIds.poll();
+        if (id == null) {
+            return;
+        }
+        startPolling();
+        endpoint.scheduler().schedule(0, () -> startNextReplica(pendingIds));
+        if (assignedFragments.contains(id) && findReplica(id) == null) {
+            try {
+                StageReplica replica = new StageReplica(
+                        endpoint,
+                        resources,
+                        failures,
+                        lostRecordHandler,
+                        consumerCheckpoints,
+                        Objects.requireNonNull(queries.get(id.queryId())),
+                        id);
+                replicas.put(id, replica);
+                if (id.stage() == 0) {
+                    firstScan.complete(null);
+                }
+                replica.applyCatalog();
+            } catch (RuntimeException exception) {
+                onStartFailure(id, exception);
+            }
+        }
+    }
+
+    /** Each failed start is repeated, since even a stopped replica serves its record. */
+    private void onStartFailure(FragmentId id, RuntimeException error) {
+        DeployedQuery query = Objects.requireNonNull(queries.get(id.queryId()));
+        if (!FragmentFailures.isPermanent(error)) {
+            LOG.warn("Cannot start a replica of {}: {}", id, error.getMessage());
+        } else if (query.isRunning() && failures.findFailure(query, id) == null) {
+            String reason = FragmentFailures.report(query.getEntry().name(), error);
+            failures.recordFailure(
+                    id, FailureEntry.Cause.ERROR, reason, Timestamps.BEGINNING, false, Timestamps.BEGINNING);
+        }
+    }
+
+    /** A node that has never run a scan or a replica needs no frequent timer. */
+    private void startPolling() {
+        if (!isPolling) {
+            isPolling = true;
+            Scheduler scheduler = endpoint.scheduler();
+            scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, redoExchange::sendReports);
+            scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
+            scheduler.scheduleRepeatedly(
+                    MemoryGuard.PERIOD_NANOS,
+                    () -> MemoryGuard.enforceNodeQuota(replicas.values(), endpoint.capacities()));
+        }
+    }
+
+    /** One replica per period, so that the scrub's load on the disk does not grow with the number of queries. */
+    private void scrubNextReplica() {
+        replicas.values().stream()
+                .skip(Math.floorMod(scrubCount++, Math.max(1, replicas.size())))
+                .findFirst()
+                .filter(replica -> !replica.isClosed())
+                .ifPresent(StageReplica::scrubOutput);
+    }
+
+    private void poll() {
+        scans.poll();
+        long now = endpoint.monotonicNanos();
+        int busyCount = scans.getBusyCount();
+        for (StageReplica replica : replicas.values()) {
+            if (!replica.isClosed()) {
+                try {
+                    replica.poll(now);
+                    busyCount += replica.isBusy() ? 1 : 0;
+                } catch (UncheckedIOException | AustralisException exception) {
+                    replica.onFailure(exception);
+                }
+            }
+        }
+        resources.replayGate().update(busyCount, scans.countScans() + replicas.size());
+        if (now >= nextRestartNanos) {
+            failures.submitFailures();
+            scrubNextReplica();
+            startReplicas();
+        }
+    }
+}

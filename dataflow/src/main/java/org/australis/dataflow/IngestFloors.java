@@ -1,0 +1,123 @@
+package org.australis.dataflow;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.LocalPartitions;
+import org.australis.ingest.PartitionView;
+import org.australis.protocol.RpcMethod;
+import org.australis.transport.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells each local ingest partition what the queries still need. A consumer reports its checkpoints only to the member
+ * that it reads from, so the members of a partition pass the reports on to each other.
+ */
+final class IngestFloors {
+    static final long PERIOD_NANOS = 5 * Timestamps.SECOND;
+
+    private static final Logger LOG = LoggerFactory.getLogger(IngestFloors.class);
+    private static final RpcMethod<Reports, Boolean> SHARE_CHECKPOINTS =
+            new RpcMethod<>("share_checkpoints", Reports.class, Boolean.class);
+
+    /** The request of {@link #SHARE_CHECKPOINTS}. */
+    record Reports(List<ConsumerCheckpoints.Report> reports) {}
+
+    private record ScanKey(long queryId, int scan, PartitionId partition) {}
+
+    /** Whether a scan reads a partition that has {@code streamCount} streams. */
+    private record Match(int streamCount, boolean reads) {}
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final LocalPartitions partitions;
+    private final ConsumerCheckpoints checkpoints;
+    private final Map<ScanKey, Match> matches = new HashMap<>();
+
+    IngestFloors(Endpoint endpoint, Catalog catalog, LocalPartitions partitions, ConsumerCheckpoints checkpoints) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.partitions = partitions;
+        this.checkpoints = checkpoints;
+        endpoint.rpc().register(SHARE_CHECKPOINTS, request -> {
+            request.reports().forEach(checkpoints::record);
+            return CompletableFuture.completedFuture(true);
+        });
+    }
+
+    void updateFloors(Map<Long, DeployedQuery> queries) {
+        matches.keySet().removeIf(key -> !queries.containsKey(key.queryId()));
+        for (PartitionEntry partition : catalog.getSnapshot().list(PartitionEntry.KIND)) {
+            PartitionView view = partitions.findStoredPartition(partition.id());
+            if (view != null) {
+                long floor = Timestamps.END;
+                for (DeployedQuery query : queries.values()) {
+                    floor = Math.min(floor, findFloor(query, partition.id(), view));
+                }
+                view.setConsumerFloor(floor);
+            }
+        }
+    }
+
+    void shareReports() {
+        Set<String> members = new TreeSet<>();
+        for (PartitionEntry partition : catalog.getSnapshot().list(PartitionEntry.KIND)) {
+            if (partition.members().contains(endpoint.name())) {
+                members.addAll(partition.members());
+            }
+        }
+        members.remove(endpoint.name());
+        Reports reports = new Reports(checkpoints.listReports());
+        if (!reports.reports().isEmpty()) {
+            for (String member : members) {
+                Futures.addCallbacks(
+                        endpoint.rpc().call(member, SHARE_CHECKPOINTS, reports, PERIOD_NANOS),
+                        _ -> {},
+                        error -> LOG.debug("Cannot share checkpoints with {}: {}", member, error.getMessage()));
+            }
+        }
+    }
+
+    private long findFloor(DeployedQuery query, PartitionId partition, PartitionView view) {
+        long floor = Timestamps.END;
+        for (int scan = 0; scan < query.getEntry().scans().size() && query.isRunning(); scan++) {
+            if (query.getScan(scan).table().equals(partition.table()) && readsPartition(query, scan, partition, view)) {
+                QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
+                int stage = query.findConsumerStage(step);
+                long scanStart = query.getEntry().computeInputStart(step);
+                for (int index = 0; index < query.getStage(stage).partitionCount(); index++) {
+                    floor = Math.min(
+                            floor,
+                            Timestamps.subtract(
+                                    Math.max(scanStart, checkpoints.findOldest(query, stage, index)),
+                                    query.getScan(scan).lookback()));
+                }
+            }
+        }
+        return floor;
+    }
+
+    private boolean readsPartition(DeployedQuery query, int scan, PartitionId partition, PartitionView view) {
+        ScanKey key = new ScanKey(query.getEntry().id(), scan, partition);
+        Match match = matches.get(key);
+        if (match == null || match.streamCount() != view.getStreams().size()) {
+            match = new Match(
+                    view.getStreams().size(),
+                    view.getStreams().stream()
+                            .anyMatch(stream -> query.readsStream(scan, stream.getDefinition(), Long.MAX_VALUE)));
+            matches.put(key, match);
+        }
+        return match.reads();
+    }
+}

@@ -1,0 +1,111 @@
+package org.australis.dataflow;
+
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.InputProgress;
+import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.Segment;
+import org.australis.protocol.feed.MissingInput;
+
+/** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
+final class InputChannel implements InputProgress {
+    private final int port;
+    private final long producerStart;
+    private final Feed feed;
+    private final FeedReceiver receiver;
+    private final Supplier<MissingInput> producerSupplier;
+    private final Supplier<List<String>> replicaSupplier;
+
+    /**
+     * Creates a channel.
+     *
+     * @param producerStart the channel has no rows before it, and {@code feed} begins no earlier
+     * @param producerSupplier describes the producer as absent
+     * @param replicaSupplier reads the producer's replicas from the catalog, in order of preference
+     */
+    InputChannel(
+            int port,
+            long producerStart,
+            Feed feed,
+            FeedReceiver receiver,
+            Supplier<MissingInput> producerSupplier,
+            Supplier<List<String>> replicaSupplier) {
+        this.port = port;
+        this.producerStart = producerStart;
+        this.feed = feed;
+        this.receiver = receiver;
+        receiver.enableDeferredExtension();
+        this.producerSupplier = producerSupplier;
+        this.replicaSupplier = replicaSupplier;
+    }
+
+    Feed getFeed() {
+        return feed;
+    }
+
+    FeedReceiver getReceiver() {
+        return receiver;
+    }
+
+    void updateReplicas() {
+        receiver.setReplicas(replicaSupplier.get());
+    }
+
+    MissingInput describeAbsence() {
+        return producerSupplier.get().withSince(feed.getStableFrontier());
+    }
+
+    @Override
+    public long getStableFrontier() {
+        return feed.getStableFrontier();
+    }
+
+    @Override
+    public long getLiveFrontier() {
+        return feed.getLiveFrontier();
+    }
+
+    @Override
+    public boolean isReceivingBacklog() {
+        return receiver.isFetchingStable();
+    }
+
+    @Override
+    public boolean isProducerBusy() {
+        return receiver.isProducerBusy();
+    }
+
+    /** As {@link Feed#findStepEnd}. No step crosses the producer's start. */
+    long findStepEnd(long from, long limit, int maxRowCount) {
+        return from < producerStart ? Math.min(limit, producerStart) : feed.findStepEnd(from, limit, maxRowCount);
+    }
+
+    /** Passes the rows of a span to {@code sink}, and adds what they lack to {@code missing}. */
+    void read(long from, long to, ObjIntConsumer<Batch> sink, List<MissingInput> missing) {
+        if (to <= producerStart) {
+            return;
+        }
+        feed.recordConsumption(to);
+        for (Segment segment : feed.read(from, to)) {
+            Batch rows = segment.decodeRows();
+            if (!rows.isEmpty()) {
+                sink.accept(rows, port);
+            }
+            missing.addAll(segment.missing());
+        }
+        if (to > feed.getStableFrontier()) {
+            missing.add(
+                    feed.findGaps(from, to).isEmpty()
+                            ? describeAbsence().withCause(MissingInput.Cause.BACKLOG)
+                            : describeAbsence());
+        }
+    }
+
+    void close() {
+        receiver.close();
+        feed.close();
+    }
+}

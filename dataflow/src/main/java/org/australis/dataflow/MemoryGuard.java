@@ -1,0 +1,31 @@
+package org.australis.dataflow;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Capacities;
+import org.australis.core.time.Timestamps;
+
+/** Stops the largest fragment when the state of all fragments together endangers the node. See journal/memory-quotas.md. */
+final class MemoryGuard {
+    static final long PERIOD_NANOS = 200 * Timestamps.MILLISECOND;
+
+    private MemoryGuard() {}
+
+    static void enforceNodeQuota(Collection<StageReplica> replicas, Capacities capacities) {
+        long quotaBytes = capacities.heapBytes() * 3 / 8;
+        long totalBytes =
+                replicas.stream().mapToLong(StageReplica::estimateStateBytes).sum();
+        if (totalBytes > quotaBytes) {
+            StageReplica largest =
+                    Collections.max(replicas, Comparator.comparingLong(StageReplica::estimateStateBytes));
+            largest.onFailure(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "its state of " + largest.estimateStateBytes()
+                            + " bytes is the largest on a node whose fragments hold " + totalBytes
+                            + " bytes, which exceeds the node's memory quota of " + quotaBytes + " bytes"));
+            enforceNodeQuota(replicas, capacities);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package org.australis.dataflow;
+
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.FeedMessage;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Service;
+import org.australis.transport.session.Session;
+import org.australis.transport.session.SessionHandler;
+import org.australis.transport.session.TrafficClass;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt to copy a peer's state and the output that the local logs lack. Stable output is the same on every replica,
+ * so it is appended as it arrives, and stays valid if the attempt fails.
+ */
+final class ReplicaDownload implements SessionHandler {
+    static final long CONNECT_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+
+    /** How far the attempt has come. */
+    enum State {
+        RUNNING,
+        /** The peer's state was adopted, or it is not ahead. */
+        DONE,
+        FAILED
+    }
+
+    private final Endpoint endpoint;
+    private final StageReplica replica;
+    private final List<Feed> outputs;
+    private final ReplicaUpload.Request request;
+    private final long startNanos;
+    private final Session session;
+    private final WireWriter checkpointBytes = new WireWriter();
+    private State state = State.RUNNING;
+    private @Nullable Checkpoint checkpoint;
+    private int outputIndex;
+
+    ReplicaDownload(Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request) {
+        this.endpoint = endpoint;
+        this.replica = replica;
+        this.request = request;
+        outputs = replica.getOutputs();
+        startNanos = endpoint.monotonicNanos();
+        session = endpoint.messenger().connect(peerName, Service.REPLICA_RECOVERY, TrafficClass.BULK, this);
+    }
+
+    State pollState() {
+        if (state == State.RUNNING
+                && !session.isOpen()
+                && endpoint.monotonicNanos() - startNanos > CONNECT_TIMEOUT_NANOS) {
+            abort();
+        }
+        return state;
+    }
+
+    boolean hasCopiedState() {
+        return checkpoint != null;
+    }
+
+    void abort() {
+        finish(State.FAILED);
+    }
+
+    @Override
+    public void onOpen(Session opened) {
+        opened.send(request::write);
+    }
+
+    @Override
+    public void onMessage(Session source, WireReader message) {
+        try {
+            if (checkpoint != null) {
+                acceptOutput(checkpoint, FeedMessage.read(message));
+            } else {
+                acceptCheckpointPart(message.readVarInt(), message.readBytes());
+            }
+        } catch (UncheckedIOException exception) {
+            replica.onFailure(exception);
+        }
+    }
+
+    @Override
+    public void onClose(Session closed) {
+        abort();
+    }
+
+    private void acceptCheckpointPart(int totalByteCount, byte[] part) {
+        checkpointBytes.writeRaw(part, 0, part.length);
+        if (totalByteCount == 0) {
+            finish(State.DONE);
+        } else if (checkpointBytes.size() >= totalByteCount) {
+            checkpoint = Checkpoint.decode(checkpointBytes.toByteArray());
+            for (int index = 0; index < outputs.size(); index++) {
+                outputs.get(index).skipTo(checkpoint.retainedFrom().get(index));
+            }
+        }
+    }
+
+    private void acceptOutput(Checkpoint copy, FeedMessage message) {
+        if (message instanceof FeedMessage.Data data) {
+            outputs.get(outputIndex).accept(data.segment(), false);
+        } else if (message instanceof FeedMessage.Damaged damaged) {
+            // This replica may be the only one that can still compute the span.
+            if (!replica.tryResumeRedo()) {
+                // The next attempt continues after the span, which is then repaired like any other.
+                outputs.get(outputIndex).skipDamagedSpan(damaged.end());
+            }
+            abort();
+        } else if (outputs.get(outputIndex).getStableFrontier() < copy.cursor()) {
+            abort();
+        } else if (++outputIndex == outputs.size()) {
+            finish(State.DONE);
+            replica.adoptState(copy);
+        }
+    }
+
+    private void finish(State finalState) {
+        session.close();
+        state = finalState;
+    }
+}

@@ -1,0 +1,90 @@
+package org.australis.dataflow;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.feed.Feed;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a replica copies a peer: when it has no checkpoint, when the peer has redone a backlog for both, or when it
+ * cannot compute what a peer may have, because its input has been trimmed or its query dropped.
+ */
+final class ReplicaRecovery {
+    static final long RETRY_NANOS = 500 * Timestamps.MILLISECOND;
+    private static final long DROPPED_RETRY_NANOS = 10 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final DeployedQuery query;
+    private final FragmentId id;
+    /** How many more peers must answer before an empty replica stops asking. */
+    private int remainingPeerCount;
+
+    /** The peers that have had no later state since the input was found to be trimmed. */
+    private final Set<String> peersWithoutLaterState = new HashSet<>();
+
+    private String downloadPeer = "";
+    private int attemptCount;
+    private long nextAttemptNanos;
+    private @Nullable ReplicaDownload download;
+
+    ReplicaRecovery(Endpoint endpoint, DeployedQuery query, FragmentId id, boolean hasCheckpoint) {
+        this.endpoint = endpoint;
+        this.query = query;
+        this.id = id;
+        remainingPeerCount = hasCheckpoint ? 0 : listPeers().size();
+    }
+
+    /** Advances the recovery. {@code redoPeer} is the result of {@link BacklogController#findCopySource}. */
+    void poll(StageReplica replica, long cursor, boolean isInputTrimmed, @Nullable String redoPeer) {
+        long now = endpoint.monotonicNanos();
+        boolean isDropped = query.getEntry().dropped();
+        if (!isInputTrimmed) {
+            peersWithoutLaterState.clear();
+        }
+        if (download != null) {
+            ReplicaDownload.State state = download.pollState();
+            if (state != ReplicaDownload.State.RUNNING) {
+                remainingPeerCount -= state == ReplicaDownload.State.DONE && remainingPeerCount > 0 ? 1 : 0;
+                if (state == ReplicaDownload.State.DONE && isInputTrimmed && !download.hasCopiedState()) {
+                    peersWithoutLaterState.add(downloadPeer);
+                }
+                download = null;
+                nextAttemptNanos = now + (remainingPeerCount == 0 && isDropped ? DROPPED_RETRY_NANOS : RETRY_NANOS);
+            }
+        } else if ((remainingPeerCount > 0 || isInputTrimmed || isDropped || redoPeer != null)
+                && now >= nextAttemptNanos) {
+            List<String> peers = redoPeer != null ? List.of(redoPeer) : listPeers();
+            if (!peers.isEmpty()) {
+                List<Long> outputEnds = replica.getOutputs().stream()
+                        .map(Feed::getStableFrontier)
+                        .toList();
+                downloadPeer = peers.get(attemptCount++ % peers.size());
+                download = new ReplicaDownload(
+                        endpoint,
+                        replica,
+                        downloadPeer,
+                        new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds));
+            }
+        }
+    }
+
+    boolean hasNoPeerWithLaterState() {
+        return peersWithoutLaterState.containsAll(listPeers());
+    }
+
+    void close() {
+        if (download != null) {
+            download.abort();
+        }
+    }
+
+    List<String> listPeers() {
+        return query.getReplicas(id.stage(), id.partition()).stream()
+                .filter(node -> !node.equals(endpoint.name()))
+                .toList();
+    }
+}

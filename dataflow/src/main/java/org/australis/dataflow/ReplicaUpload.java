@@ -1,0 +1,127 @@
+package org.australis.dataflow;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.australis.core.io.Scheduler;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.exchange.BacklogSender;
+import org.australis.transport.session.Session;
+import org.australis.transport.session.SessionHandler;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a replica's state to a peer that is behind: a checkpoint, and then what each output log lacks, as in a fetch. */
+final class ReplicaUpload implements SessionHandler {
+    /**
+     * The first and only message of the peer.
+     *
+     * @param needsCheckpointAhead whether only a durable checkpoint beyond {@code cursor} makes a copy worth its cost
+     * @param outputEnds the stable frontier of each of the peer's outputs
+     */
+    record Request(FragmentId fragment, long cursor, boolean needsCheckpointAhead, List<Long> outputEnds) {
+        void write(WireWriter writer) {
+            fragment.write(writer);
+            writer.writeLong(cursor);
+            writer.writeBoolean(needsCheckpointAhead);
+            writer.writeList(outputEnds, WireWriter::writeLong);
+        }
+
+        static Request read(WireReader reader) {
+            return new Request(
+                    FragmentId.read(reader),
+                    reader.readLong(),
+                    reader.readBoolean(),
+                    reader.readList(WireReader::readLong));
+        }
+    }
+
+    private final FragmentHost host;
+    private final Scheduler scheduler;
+    private final int partBytes;
+    private @Nullable BacklogSender sender;
+
+    ReplicaUpload(FragmentHost host, Scheduler scheduler, int partBytes) {
+        this.partBytes = partBytes;
+        this.host = host;
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public void onMessage(Session session, WireReader message) {
+        Request request = Request.read(message);
+        StageReplica replica = host.findReplica(request.fragment());
+        if (replica == null) {
+            // The replica may still be starting, so the peer must ask again.
+            session.close();
+            return;
+        }
+        if (!replica.hasStateAheadOf(request.cursor(), request.needsCheckpointAhead())) {
+            sendState(session, replica, request, null);
+            return;
+        }
+        replica.captureState(checkpoint -> {
+            if (checkpoint == null) {
+                session.close();
+            } else {
+                sendState(session, replica, request, checkpoint);
+            }
+        });
+    }
+
+    private void sendState(Session session, StageReplica replica, Request request, @Nullable Checkpoint checkpoint) {
+        ArrayDeque<BacklogSender.Cursor> cursors = new ArrayDeque<>();
+        cursors.add(openCheckpointCursor(checkpoint == null ? new byte[0] : checkpoint.encode()));
+        for (int output = 0;
+                checkpoint != null && output < checkpoint.retainedFrom().size();
+                output++) {
+            long from = Math.max(
+                    checkpoint.retainedFrom().get(output), request.outputEnds().get(output));
+            cursors.add(replica.openCursor(output, from, checkpoint.cursor()));
+        }
+        sender = new BacklogSender(scheduler, session, new CursorSequence(cursors));
+        sender.onWritable();
+    }
+
+    private static final class CursorSequence implements BacklogSender.Cursor {
+        private final ArrayDeque<BacklogSender.Cursor> cursors;
+
+        CursorSequence(ArrayDeque<BacklogSender.Cursor> cursors) {
+            this.cursors = cursors;
+        }
+
+        @Override
+        public void prefetch(Runnable callback) {
+            cursors.getFirst().prefetch(callback);
+        }
+
+        @Override
+        public boolean sendNext(Session session) {
+            if (!cursors.getFirst().sendNext(session)) {
+                cursors.removeFirst();
+            }
+            return !cursors.isEmpty();
+        }
+    }
+
+    /** Each message has the checkpoint's total size and its next part. A size of 0 means that the state is not ahead. */
+    private BacklogSender.Cursor openCheckpointCursor(byte[] bytes) {
+        ByteBuffer remaining = ByteBuffer.wrap(bytes);
+        return session -> {
+            byte[] part = new byte[Math.min(remaining.remaining(), partBytes)];
+            remaining.get(part);
+            session.send(writer -> {
+                writer.writeVarLong(bytes.length);
+                writer.writeBytes(part);
+            });
+            return remaining.hasRemaining();
+        };
+    }
+
+    @Override
+    public void onWritable(Session session) {
+        if (sender != null) {
+            sender.onWritable();
+        }
+    }
+}

@@ -1,0 +1,602 @@
+package org.australis.dataflow;
+
+import java.io.UncheckedIOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.australis.catalog.metadata.FailureEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.deployment.FeedProvider;
+import org.australis.dataflow.deployment.FragmentFailures;
+import org.australis.dataflow.exchange.BacklogSender;
+import org.australis.dataflow.exchange.FeedCursor;
+import org.australis.dataflow.exchange.LiveBroadcaster;
+import org.australis.dataflow.feed.Feed;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.lane.Bucket;
+import org.australis.dataflow.lane.EncodedBucket;
+import org.australis.dataflow.lane.Fragment;
+import org.australis.dataflow.lane.FragmentOutput;
+import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.dataflow.lane.Lane;
+import org.australis.dataflow.lane.StepResources;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a stage's fragment, from its recovery until it is closed. A disk fault replaces it with a new one. */
+final class StageReplica implements FeedProvider, FragmentOutput {
+    private static final Logger LOG = LoggerFactory.getLogger(StageReplica.class);
+
+    private final Endpoint endpoint;
+    private final StepResources resources;
+    private final FailureRecorder failures;
+    private final DeployedQuery query;
+    private final FragmentId id;
+    private final long startNanos;
+    private final QueryPlan.StageInput step;
+
+    private final ReplicaStore store;
+
+    private final ReplicaOutput output;
+    private final CheckpointWriter checkpoints;
+    private final ReplicaRecovery recovery;
+    private final OutputRepairer repairer;
+
+    private final CorrectionEstimator correction = new CorrectionEstimator();
+    private final PollPacer pollPacer;
+    private FragmentProgram program;
+    /** The stable lane while there is no fragment. */
+    private Lane idleLane;
+
+    private @Nullable StageInputs inputs;
+    private @Nullable BacklogController backlog;
+    private @Nullable Fragment fragment;
+    private List<MissingInput> stalledOn = List.of();
+    private String failure = "";
+    /** Whether this run has passed all stable output that an earlier one may have delivered and then lost. */
+    private boolean isFrontierFinal;
+
+    private boolean isBusy;
+    private boolean isFinished;
+    private boolean closed;
+
+    StageReplica(
+            Endpoint endpoint,
+            StepResources resources,
+            FailureRecorder failures,
+            LostRecordHandler lostRecordHandler,
+            ConsumerCheckpoints consumerCheckpoints,
+            DeployedQuery query,
+            FragmentId id) {
+        this.endpoint = endpoint;
+        this.resources = resources;
+        this.failures = failures;
+        this.query = query;
+        this.id = id;
+        startNanos = endpoint.monotonicNanos();
+        pollPacer = new PollPacer(endpoint.timeouts(), query.getEntry().maxDelayNanos(), startNanos);
+        isFrontierFinal = !endpoint.storage().exists(id.toDirectory());
+        step = new QueryPlan.StageInput(false, id.stage());
+        program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
+        ReplicaStore.Recovered recovered = ReplicaStore.recover(
+                endpoint.storage(),
+                id,
+                Collections.nCopies(query.countOutputs(step), program.start()),
+                endpoint.capacities());
+        Checkpoint checkpoint = recovered.checkpoint();
+        store = recovered.store();
+        idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
+        output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
+        checkpoints = new CheckpointWriter(endpoint, store, consumerCheckpoints, query, step, idleLane.getCursor());
+        recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
+        repairer = new OutputRepairer(
+                endpoint,
+                id,
+                store.getOutputs(),
+                recovery::listPeers,
+                time -> query.findConsumerStage(step) < 0
+                        && lostRecordHandler.requestRecomputation(query.getEntry(), time));
+
+        // A replica claims to get input only once a producer has confirmed it.
+        setStalledOn(describeOwnAbsence());
+    }
+
+    /** Starts the replica, or adapts it to a change of the catalog. */
+    void applyCatalog() {
+        output.forEachBroadcaster(broadcaster ->
+                broadcaster.announceReplacement(query.getEntry().span().to()));
+        if (closed) {
+            return;
+        }
+        if (stopAtDropEnd()) {
+            return;
+        }
+        FailureEntry recorded = failures.findFailure(query, id);
+        if (recorded != null) {
+            FailureEntry own = query.getFailures().findReplicaFailure(id.stage(), id.partition(), endpoint.name());
+            isFrontierFinal |= own != null && own.isFrontierFinal() && own.stableFrontier() <= getLoggedFrontier();
+            // A lost state is recomputed by a new version, for which subscribers wait.
+            stop(recorded.reason(), recorded.cause() != FailureEntry.Cause.STATE_LOST);
+            return;
+        }
+        if (!failure.isEmpty() && !tryResume()) {
+            close();
+            return;
+        }
+        if (stopAtSpanEnd()) {
+            return;
+        }
+        if (fragment != null
+                && fragment.isStepRunning()
+                && Objects.requireNonNull(inputs).isOutdated()) {
+            runWithStableState(this::applyCatalog);
+        } else if (inputs == null || inputs.isOutdated()) {
+            closeInputs();
+            StageInputs newInputs = new StageInputs(endpoint, query, id, idleLane.getCursor(), this::onFailure);
+            newInputs.reportCheckpoint(checkpoints.getSavedCursor());
+            inputs = newInputs;
+            backlog = new BacklogController(
+                    endpoint, query, id, newInputs, endpoint.capacities().spoolQuotaBytes());
+            startFragment(newInputs);
+        }
+        Objects.requireNonNull(inputs).updateReplicas();
+    }
+
+    void poll(long now) {
+        if (!pollPacer.tryPoll(now, isBusy)) {
+            return;
+        }
+        if (inputs == null || !stopAtDropEnd()) {
+            stopAtSpanEnd();
+        }
+        StageInputs currentInputs = inputs;
+        if (currentInputs != null) {
+            currentInputs.poll();
+            setStalledOn(
+                    fragment != null && fragment.isOutputSuspended()
+                            ? describeOwnAbsence()
+                            : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
+            isBusy = fragment != null && fragment.isBusy();
+            output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(isBusy));
+            checkUpstreams(currentInputs);
+        }
+        controlBacklog();
+        if (closed) {
+            return;
+        }
+        repairer.poll();
+        recovery.poll(
+                this,
+                getStableFrontier(),
+                inputs != null && inputs.isTrimmed(),
+                backlog == null ? null : backlog.findCopySource());
+        if (checkpoints.tryBeginSave(getStableFrontier())) {
+            runWithStableState(this::saveCheckpoint);
+        }
+    }
+
+    /** Continues from a peer's state, which the output logs must reach, unless the stable lane has passed it. */
+    void adoptState(Checkpoint copy) {
+        if (copy.cursor() <= getStableFrontier()) {
+            return;
+        }
+        LOG.info("Copied the state of {} from a peer", getName());
+        isFrontierFinal = false;
+        // An abandoned step may still use the old program.
+        program = query.compile(step, program.identity());
+        idleLane = restoreLane(copy);
+        getDigest().skipTo(copy.digest());
+        checkpoints.requestCheckpoint();
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(copy.cursor()));
+        if (fragment != null && inputs != null && backlog != null) {
+            fragment.close();
+            fragment = null;
+            if (!isFinished) {
+                backlog.skipTo(copy.cursor());
+                startFragment(inputs);
+            }
+        }
+    }
+
+    /** Returns whether the stable frontier, or else the checkpoint, is beyond {@code peerCursor}, and the state is not lost. */
+    boolean hasStateAheadOf(long peerCursor, boolean needsCheckpointAhead) {
+        return (needsCheckpointAhead ? checkpoints.getSavedCursor() : getStableFrontier()) > peerCursor
+                && (fragment != null || isStateUsable());
+    }
+
+    /** Passes the state at the stable frontier to {@code consumer}, or null if the replica stops or restarts first. */
+    void captureState(Consumer<@Nullable Checkpoint> consumer) {
+        runWithStableState(() -> consumer.accept(
+                isStateUsable()
+                        ? Checkpoint.capture(
+                                getStableLane(),
+                                isFinished,
+                                getDigest(),
+                                store.getOutputs().stream()
+                                        .map(feed -> Math.min(feed.getRetainedFrom(), getStableFrontier()))
+                                        .toList())
+                        : null));
+    }
+
+    ClusterStatus.FragmentStatus getStatus() {
+        Feed feed = store.getOutputs().getFirst();
+        FeedState state = fragment == null || !stalledOn.isEmpty() ? FeedState.STALLED : fragment.getState();
+        boolean isTrimmed = inputs != null && inputs.isTrimmed();
+        return new ClusterStatus.FragmentStatus(
+                id.queryId(),
+                id.stage(),
+                id.partition(),
+                endpoint.name(),
+                state,
+                feed.getStableFrontier(),
+                feed.getLiveFrontier(),
+                checkpoints.getSavedCursor(),
+                stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
+                getStableLane().getStateBytes(),
+                getStableLane().getErrorCount(),
+                isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure,
+                isFinished,
+                state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
+    }
+
+    List<Feed> getOutputs() {
+        return store.getOutputs();
+    }
+
+    /** Returns null if the replica has stopped. */
+    @Nullable
+    BacklogController findBacklogController() {
+        return backlog;
+    }
+
+    long estimateStateBytes() {
+        return closed ? 0 : getStableLane().getStateBytes();
+    }
+
+    void scrubOutput() {
+        repairer.scrubOutput();
+    }
+
+    /** Stops waiting for a peer's redo. Returns false if this replica cannot get the input for its own. */
+    boolean tryResumeRedo() {
+        if ((query.getEntry().dropped() && (isFinished || !query.isRunning()))
+                || (inputs != null && inputs.isTrimmedEverywhere())) {
+            return false;
+        }
+        if (backlog != null) {
+            backlog.endStandby();
+        }
+        return true;
+    }
+
+    OutputDigest getDigest() {
+        return output.getDigest();
+    }
+
+    List<String> listPeers() {
+        return recovery.listPeers();
+    }
+
+    /** As of the last {@link #poll}. */
+    boolean isBusy() {
+        return isBusy;
+    }
+
+    boolean isOverloaded() {
+        return fragment != null && fragment.isOverloaded();
+    }
+
+    long takeBusyNanos() {
+        return fragment == null ? 0 : fragment.takeBusyNanos();
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+        closeInputs();
+        recovery.close();
+        repairer.close();
+        output.forEachBroadcaster(LiveBroadcaster::close);
+        store.close();
+    }
+
+    @Override
+    public LiveBroadcaster getBroadcaster(int partition) {
+        return output.getBroadcaster(partition);
+    }
+
+    @Override
+    public Transfer createTransfer(Session session, int partition, Span span) {
+        return new BacklogSender(endpoint.scheduler(), session, openCursor(partition, span.from(), span.to()))
+                ::onWritable;
+    }
+
+    BacklogSender.Cursor openCursor(int partition, long from, long to) {
+        return new FeedCursor(
+                store.getOutputs().get(partition),
+                from,
+                to,
+                this::isClosed,
+                time -> repairer.isLost(partition, time),
+                this::onFailure);
+    }
+
+    @Override
+    public void emit(EncodedBucket encoded, long originNanos, boolean isRevision) {
+        Bucket bucket = encoded.bucket();
+        if (originNanos != OriginTimeline.NO_ORIGIN
+                && bucket.to() > getOutputs().getFirst().getLiveFrontier()) {
+            pollPacer.recordOutput(endpoint.monotonicNanos());
+        }
+        output.publishBucket(
+                encoded,
+                originNanos,
+                isRevision,
+                isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from()));
+        if (bucket.isStable() && inputs != null) {
+            isFrontierFinal |= originNanos > startNanos;
+            inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
+        }
+    }
+
+    @Override
+    public boolean confirm(Span span, long[] digests) {
+        Objects.requireNonNull(inputs).trim(Objects.requireNonNull(fragment).getOldestCursor());
+        return output.confirmSpan(span, digests);
+    }
+
+    @Override
+    public void onFailure(RuntimeException error) {
+        if (closed) {
+            return;
+        }
+        if (FragmentFailures.isPermanent(error)) {
+            fail(FailureEntry.Cause.ERROR, FragmentFailures.report(getName(), error), Timestamps.BEGINNING);
+            if (FragmentFailures.isOverQuota(error)) {
+                idleLane.discardState();
+            }
+            return;
+        }
+        LOG.warn("Restarting {} from its checkpoint: {}", getName(), error.getMessage());
+        close();
+    }
+
+    private void setStalledOn(List<MissingInput> cause) {
+        stalledOn = cause;
+        output.forEachBroadcaster(broadcaster -> broadcaster.setStalledOn(cause));
+    }
+
+    private String getName() {
+        return program.identity().fragment();
+    }
+
+    /** After a failure, the pipeline may be in the middle of a step, or its last output may not have been logged. */
+    private boolean isStateUsable() {
+        return !closed
+                && (fragment == null || !fragment.isStepRunning())
+                && getStableLane().hasUsableState()
+                && store.getOutputs().stream().allMatch(feed -> feed.getStableFrontier() >= getStableFrontier());
+    }
+
+    private Lane getStableLane() {
+        return fragment == null ? idleLane : fragment.getStableLane();
+    }
+
+    private long getStableFrontier() {
+        return getStableLane().getOutputFrontier();
+    }
+
+    /** {@code task} must check {@link #isStateUsable}. */
+    private void runWithStableState(Runnable task) {
+        Runnable guardedTask = () -> {
+            try {
+                task.run();
+            } catch (UncheckedIOException | AustralisException exception) {
+                onFailure(exception);
+            }
+        };
+        if (fragment == null) {
+            guardedTask.run();
+        } else {
+            fragment.runWithStableState(guardedTask);
+        }
+    }
+
+    /** Restores the checkpoint's state but keeps the later output, since a second run may not reproduce all of it. */
+    private boolean tryResume() {
+        LOG.info("Resuming {} from its checkpoint", getName());
+        if (getDigest().isMismatched() || checkpoints.isSaving()) {
+            return false;
+        }
+        try {
+            Checkpoint checkpoint = store.readCheckpoint();
+            program = query.compile(step, program.identity());
+            idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
+            getDigest().skipTo(checkpoint == null ? 0 : checkpoint.digest());
+        } catch (UncheckedIOException | AustralisException exception) {
+            LOG.warn("Restarting {}: {}", getName(), exception.getMessage());
+            return false;
+        }
+        failure = "";
+        checkpoints.requestCheckpoint();
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(""));
+        return true;
+    }
+
+    /** Returns the end of the stable output in the logs, which is ahead of the lane after a resume. */
+    private long getLoggedFrontier() {
+        return Math.max(
+                getStableFrontier(),
+                getOutputs().stream().mapToLong(Feed::getStableFrontier).min().orElseThrow());
+    }
+
+    /** Stops computing if this version of the query is replaced and has produced all of its output. Returns whether so. */
+    private boolean stopAtSpanEnd() {
+        long end = query.getEntry().span().to();
+        if (!isFinished && (end == Timestamps.END || getLoggedFrontier() < end)) {
+            return false;
+        }
+        finishComputing();
+        setStalledOn(getStableFrontier() < end ? describeOwnAbsence() : List.of());
+        return true;
+    }
+
+    /** Stops computing if the query is dropped and no peer is known to be ahead. Returns whether so. */
+    private boolean stopAtDropEnd() {
+        if (!query.getEntry().dropped() || (!isFinished && getLoggedFrontier() < query.findOutputEnd(id.stage()))) {
+            return false;
+        }
+        stop(describeDrop(), true);
+        if (!query.isEndOpen()) {
+            finishComputing();
+        }
+        return true;
+    }
+
+    /** No input follows, so the last checkpoint needs only the end of the output. */
+    private void finishComputing() {
+        closeInputs();
+        checkpoints.requestCheckpoint();
+        if (!isFinished) {
+            isFinished = true;
+            idleLane = new Lane(program, program.factory().create(), getLoggedFrontier());
+        }
+    }
+
+    /** A stage records its own failure, so it is only passed on. A scan has no replicas, so its consumer fails for it. */
+    private void checkUpstreams(StageInputs source) {
+        String stageFailure = Objects.requireNonNullElse(source.findUpstreamFailure(false), "");
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(stageFailure));
+        String scanFailure = source.findUpstreamFailure(true);
+        if (scanFailure != null) {
+            fail(FailureEntry.Cause.ERROR, scanFailure, Timestamps.BEGINNING);
+        } else if (source.isTrimmedEverywhere() && recovery.hasNoPeerWithLaterState()) {
+            fail(
+                    FailureEntry.Cause.STATE_LOST,
+                    getName() + " has no state after "
+                            + Timestamps.format(getStableLane().getCursor())
+                            + ", and its input from that time is trimmed",
+                    source.findIngestRetainedFrom());
+        }
+    }
+
+    private void fail(FailureEntry.Cause cause, String reason, long retainedFrom) {
+        if (query.getEntry().dropped()) {
+            finishComputing();
+        } else {
+            failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal, retainedFrom);
+        }
+        applyCatalog();
+    }
+
+    private void stop(String reason, boolean isAnnounced) {
+        failure = reason;
+        closeInputs();
+        checkpoints.requestCheckpoint();
+        setStalledOn(describeOwnAbsence());
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(isAnnounced ? reason : ""));
+    }
+
+    private List<MissingInput> describeOwnAbsence() {
+        return List.of(program.identity().withCause(MissingInput.Cause.ABSENT));
+    }
+
+    /** Subscribers get the reason only if they need output beyond the end of the record. */
+    private String describeDrop() {
+        long end = query.getEntry().span().to();
+        return end == Timestamps.END
+                ? "query " + query.getEntry().name() + " was dropped"
+                : "the record has a gap, because version " + query.getEntry().name() + " stopped before "
+                        + Timestamps.format(end) + "; subscribe from that time to read the rest";
+    }
+
+    private Lane restoreLane(Checkpoint checkpoint) {
+        // The node's copy of the catalog may not show yet that the query has ended.
+        isFinished |= checkpoint.state().length == 0;
+        return new Lane(
+                program,
+                isFinished ? program.factory().create() : program.factory().restore(new WireReader(checkpoint.state())),
+                checkpoint.cursor());
+    }
+
+    private void startFragment(StageInputs source) {
+        fragment = new Fragment(
+                endpoint.environment(),
+                resources,
+                program,
+                source.getUnion(),
+                idleLane,
+                Fragment.Backlog.PROCESS,
+                this);
+        fragment.start();
+    }
+
+    private void controlBacklog() {
+        if (fragment != null && inputs != null && backlog != null) {
+            long liveFrontier = getOutputs().getFirst().getLiveFrontier();
+            correction.recordFrontiers(endpoint.monotonicNanos(), getStableFrontier(), liveFrontier);
+            try {
+                backlog.update(getStableFrontier(), liveFrontier, !stalledOn.isEmpty(), fragment.lacksCurrentInput());
+                inputs.trim(fragment.getOldestCursor());
+                fragment.poll();
+            } catch (UncheckedIOException | AustralisException exception) {
+                onFailure(exception);
+            }
+        }
+    }
+
+    private void closeInputs() {
+        isBusy = false;
+        output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(false));
+        backlog = null;
+        if (fragment != null) {
+            idleLane = fragment.getStableLane();
+            if (fragment.isStepRunning()) {
+                idleLane.discardState();
+            }
+            fragment.close();
+            fragment = null;
+        }
+        if (inputs != null) {
+            inputs.close();
+            inputs = null;
+        }
+    }
+
+    private void saveCheckpoint() {
+        if (isStateUsable()) {
+            checkpoints.saveCheckpoint(
+                    getStableFrontier(),
+                    retainedFrom -> Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom),
+                    this::reportCheckpoint,
+                    this::onFailure);
+        } else if (!closed && !failure.isEmpty()) {
+            // The delivered output must outlast a restart, since a second run may fail earlier.
+            checkpoints.syncOutputs(this::onFailure);
+        } else {
+            checkpoints.cancelSave();
+        }
+    }
+
+    private void reportCheckpoint(long cursor) {
+        if (inputs != null) {
+            inputs.reportCheckpoint(cursor);
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package org.australis.dataflow.deployment;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.ScanMembers;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Capacities;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.lane.FragmentProgram;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.protocol.feed.MissingInput;
+import org.jspecify.annotations.Nullable;
+
+/** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
+public final class DeployedQuery {
+    private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
+
+    private final Catalog catalog;
+    private final Capacities capacities;
+
+    private final Map<Integer, StreamMatcher> matchers = new HashMap<>();
+    private QueryEntry entry;
+    private QueryFailures failures;
+    private @Nullable DrainEntry drain;
+
+    public DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities) {
+        this.capacities = capacities;
+        this.catalog = catalog;
+        this.entry = entry;
+        failures = new QueryFailures(entry, List.of());
+    }
+
+    public QueryEntry getEntry() {
+        return entry;
+    }
+
+    /** Adopts a later entry of the same query. Its plan and start never change. */
+    public void update(QueryEntry newEntry) {
+        entry = newEntry;
+        failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
+        drain = DrainEntry.find(catalog.getSnapshot(), newEntry);
+    }
+
+    public QueryFailures getFailures() {
+        return failures;
+    }
+
+    /** Returns whether the query computes output, and so needs input. */
+    public boolean isRunning() {
+        return (!entry.dropped() || drain != null) && failures.findQueryFailure() == null;
+    }
+
+    /** Returns whether a dropped query's record may still be extended to the frontier of another replica. */
+    public boolean isEndOpen() {
+        return drain != null && !drain.isEndFinal();
+    }
+
+    /** Returns the time beyond which a stage computes no stable output. */
+    public long findOutputEnd(int stage) {
+        if (!entry.dropped() || (drain != null && stage < entry.stages().size() - 1)) {
+            return entry.span().to();
+        }
+        return drain == null
+                ? Timestamps.BEGINNING
+                : Math.min(drain.end(), entry.span().to());
+    }
+
+    public int findFirstHostedStage() {
+        return drain == null ? entry.findFirstHostedStage() : 0;
+    }
+
+    public QueryPlan.Scan getScan(int scan) {
+        return entry.plan().scans().get(scan);
+    }
+
+    public QueryPlan.Stage getStage(int stage) {
+        return entry.plan().stages().get(stage);
+    }
+
+    QueryPlan.Step getStep(QueryPlan.StageInput step) {
+        return step.scan() ? getScan(step.index()) : getStage(step.index());
+    }
+
+    public TableEntry getTable(int scan) {
+        return Objects.requireNonNull(
+                catalog.getSnapshot().find(TableEntry.KIND, getScan(scan).table()));
+    }
+
+    public List<String> getReplicas(int stage, int partition) {
+        return entry.stages().get(stage).replicasByPartition().get(partition);
+    }
+
+    /** Returns the stage that consumes a step's output, or -1 for the last stage. */
+    public int findConsumerStage(QueryPlan.StageInput step) {
+        for (int stage = 0; stage < entry.stages().size(); stage++) {
+            if (getStage(stage).inputs().contains(step)) {
+                return stage;
+            }
+        }
+        return -1;
+    }
+
+    /** Returns the scan or stage that produces a feed, or throws INVALID if the plan has no such feed. */
+    public QueryPlan.StageInput getProducer(FeedId feed) {
+        QueryPlan.StageInput step = switch (feed) {
+            case FeedId.Stage producer -> new QueryPlan.StageInput(false, producer.stage());
+            case FeedId.Scan producer -> new QueryPlan.StageInput(true, producer.scan());
+        };
+        int stepCount = step.scan() ? entry.scans().size() : entry.stages().size();
+        if (step.index() >= stepCount || feed.consumerPartition() >= countOutputs(step)) {
+            throw AustralisException.invalid("query " + entry.name() + " has no feed " + feed);
+        }
+        return step;
+    }
+
+    public int countOutputs(QueryPlan.StageInput step) {
+        int consumerStage = findConsumerStage(step);
+        return consumerStage < 0 ? 1 : getStage(consumerStage).partitionCount();
+    }
+
+    /** Returns whether a scan reads a stream, for a consumer that knows the table at {@code membershipVersion}. */
+    public boolean readsStream(int scan, TableEntry.Stream stream, long membershipVersion) {
+        return stream.membershipVersion()
+                        <= Math.min(membershipVersion, entry.scans().get(scan).lastMembershipVersion())
+                && matchesStream(scan, stream);
+    }
+
+    public boolean matchesStream(int scan, TableEntry.Stream stream) {
+        return matchers.computeIfAbsent(
+                        scan,
+                        _ -> StreamMatcher.compile(
+                                getTable(scan).definition(), getScan(scan).streamPredicate()))
+                .matches(stream.name(), stream.site());
+    }
+
+    /**
+     * Returns the ingest members from which a chain reads a scan, home members first. All chains of a query prefer the
+     * same one, which then scans once for all of them.
+     */
+    public List<String> listScanMembers(ClusterConfig config, int scan, String region) {
+        PartitionEntry partition = catalog.getSnapshot()
+                .find(PartitionEntry.KIND, new PartitionId(getScan(scan).table(), region).toString());
+        if (partition == null) {
+            return List.of();
+        }
+        return ScanMembers.listByPreference(config, partition, entry.id());
+    }
+
+    /** Returns whether {@code node} runs a scan when nothing has failed. */
+    public boolean prefersScanMember(ClusterConfig config, int scan, String region, String node) {
+        int index = listScanMembers(config, scan, region).indexOf(node);
+        return index == 0 || (index > 0 && !allowsFailover());
+    }
+
+    /** Returns whether the bound leaves time to detect a failed ingest member and turn to another. */
+    public boolean allowsFailover() {
+        return entry.maxDelayNanos() >= MIN_FAILOVER_BOUND_NANOS;
+    }
+
+    public MissingInput describeFragment(MissingInput.Cause cause, int stage, int partition) {
+        return MissingInput.ofFragment(cause, entry.name(), stage, partition, entry.start());
+    }
+
+    /** Returns a program that shares no mutable state with any other, so that it can run on any thread. */
+    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
+        return new FragmentProgram(
+                step.scan()
+                        ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
+                        : identity.fragment(),
+                createFactory(step),
+                () -> createFactory(step),
+                entry.computeInputStart(step),
+                getStep(step).lookback(),
+                identity,
+                capacities.stepRowCount(),
+                getStep(step).outputKeys(),
+                countOutputs(step));
+    }
+
+    private PipelineFactory createFactory(QueryPlan.StageInput step) {
+        try {
+            return PipelineCompiler.compile(
+                    getStep(step).root(),
+                    new PipelineOptions(entry.start(), loadReferenceTables(), capacities.getFragmentQuotaBytes()));
+        } catch (StackOverflowError | LinkageError error) {
+            throw new AustralisException(AustralisException.Code.INTERNAL, error.toString(), error);
+        }
+    }
+
+    private Map<String, Batch> loadReferenceTables() {
+        Map<String, Batch> tables = new HashMap<>();
+        for (String name : entry.plan().referenceTables()) {
+            tables.put(
+                    name,
+                    BatchCodec.decode(
+                            Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name))
+                                    .batch()));
+        }
+        return tables;
+    }
+}

@@ -1,0 +1,93 @@
+package org.australis.dataflow.lane;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
+
+/** Remembers which input was absent from a lane's steps. It affects the output for one lookback beyond them. */
+final class AbsenceTracker {
+    private static final class Absence {
+        MissingInput input;
+        /** The end of the last span from which the input was absent. */
+        long until;
+
+        Absence(MissingInput input, long until) {
+            this.input = input;
+            this.until = until;
+        }
+    }
+
+    private final long lookback;
+    /** The keys have no {@code since}, so input that is absent again and again has one entry. */
+    private final Map<MissingInput, Absence> absences = new LinkedHashMap<>();
+
+    /** The merged inputs of {@link #absences}, or null after a change. */
+    private @Nullable List<MissingInput> mergedInputs;
+
+    /** The absent input of the last step, and its entries. Most steps lack the same as their predecessor. */
+    private List<MissingInput> lastAbsent = List.of();
+
+    private final List<Absence> lastAbsences = new ArrayList<>();
+
+    AbsenceTracker(long lookback) {
+        this.lookback = lookback;
+    }
+
+    void addAll(AbsenceTracker other) {
+        other.absences.forEach((key, absence) -> absences.put(key, new Absence(absence.input, absence.until)));
+        mergedInputs = null;
+    }
+
+    boolean isEmpty() {
+        return absences.isEmpty();
+    }
+
+    /** Records a step, and returns the absent input that affects its output. */
+    List<MissingInput> recordStep(List<MissingInput> missing, long from, long to) {
+        List<MissingInput> absent = new ArrayList<>(missing);
+        absent.removeIf(entry -> entry.cause() != MissingInput.Cause.ABSENT);
+        if (!absent.equals(lastAbsent)) {
+            removeExpired(from);
+            lastAbsent = absent;
+            lastAbsences.clear();
+            for (MissingInput entry : absent) {
+                Absence absence =
+                        absences.computeIfAbsent(entry.withSince(Timestamps.BEGINNING), _ -> new Absence(entry, to));
+                absence.input = absence.input.since() <= entry.since() ? absence.input : entry;
+                lastAbsences.add(absence);
+            }
+            mergedInputs = null;
+        }
+        lastAbsences.forEach(absence -> absence.until = to);
+        removeExpired(from);
+        if (mergedInputs == null) {
+            mergedInputs = MissingInputs.merge(absences.values().stream()
+                    .map(absence -> absence.input.withReturned(absence.input.returned() || absence.until < to))
+                    .toList());
+        }
+        return mergedInputs;
+    }
+
+    /** Returns the first time in {@code (from, limit]} at which input that is no longer absent stops affecting output. */
+    long findExpiry(long from, long limit) {
+        long end = limit;
+        for (Absence absence : absences.values()) {
+            long expiry = Timestamps.add(absence.until, lookback);
+            if (expiry > from) {
+                end = Math.min(end, expiry);
+            }
+        }
+        return end;
+    }
+
+    private void removeExpired(long time) {
+        if (absences.values().removeIf(absence -> Timestamps.add(absence.until, lookback) <= time)) {
+            mergedInputs = null;
+        }
+    }
+}

@@ -1,0 +1,29 @@
+package org.australis.dataflow.lane;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.dataflow.feed.Segment;
+
+/**
+ * A bucket as one segment for each partition of the consuming stage.
+ *
+ * @param digests the digest of each segment's rows if the bucket is tentative but complete; otherwise empty
+ */
+public record EncodedBucket(Bucket bucket, List<Segment> segments, long[] digests) {
+    static EncodedBucket encode(Bucket bucket, FragmentProgram program) {
+        List<Batch> partitions = RowHash.partition(bucket.rows(), program.outputKeys(), program.outputCount());
+        List<Segment> segments = new ArrayList<>(partitions.size());
+        long[] digests = new long[bucket.isStable() || !bucket.isComplete() ? 0 : partitions.size()];
+        for (Batch rows : partitions) {
+            segments.add(Segment.create(bucket.from(), bucket.to(), rows, bucket.missing()));
+        }
+        Arrays.setAll(digests, index -> RowHash.computeDigest(partitions.get(index)));
+        for (int index = 0; index < digests.length; index++) {
+            segments.get(index).recordDigest(digests[index]);
+        }
+        return new EncodedBucket(bucket, segments, digests);
+    }
+}

@@ -1,0 +1,428 @@
+package org.australis.dataflow.lane;
+
+import java.util.Objects;
+import org.australis.core.io.Environment;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.protocol.feed.FeedState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delay, process, correct. With no failure only the stable lane runs. At a missed deadline it is forked into a tentative
+ * lane, which answers from whatever has arrived. Tentative output over complete input is not computed again: it is confirmed
+ * when its input commits. The stable lane computes only the other spans, in the background.
+ * {@link Lanes} has the transitions. This class runs their steps and revisions.
+ */
+public final class Fragment {
+    private static final Logger LOG = LoggerFactory.getLogger(Fragment.class);
+
+    /** What the stable lane does with input that is no longer live. */
+    public enum Backlog {
+        PROCESS,
+        /** Leaves it to be computed on request. The lookback must be finite. */
+        SKIP
+    }
+
+    private final Environment environment;
+    private final WorkMeter meter;
+    private final FragmentProgram program;
+    private final SUnion union;
+    private final OriginTimeline timeline;
+
+    private final Backlog backlog;
+    private final FragmentOutput output;
+    private final Lanes lanes;
+    private final WorkScheduler turns;
+    private final StepRunner runner;
+    private final Reviser reviser;
+    private final WakeupTimer revisionTimer;
+    private final SUnion.Listener listener = new UnionListener();
+    private boolean closed;
+
+    public Fragment(
+            Environment environment,
+            StepResources resources,
+            FragmentProgram program,
+            SUnion union,
+            Lane stableLane,
+            Backlog backlog,
+            FragmentOutput output) {
+        this.environment = environment;
+        this.program = program;
+        this.union = union;
+
+        this.backlog = backlog;
+        this.output = output;
+        meter = resources.meter();
+
+        turns = new WorkScheduler(environment, resources, union, new WorkSource());
+        runner = new StepRunner(environment, resources, this::startDueRevision);
+        timeline = union.getTimeline();
+
+        reviser = new Reviser(program.lookback(), timeline);
+        revisionTimer = new WakeupTimer(environment, this::startDueRevision);
+        lanes = new Lanes(environment, program, union, stableLane, backlog, output, runner, reviser);
+    }
+
+    public void start() {
+        if (backlog == Backlog.SKIP && lanes.getStableLane().getOutputFrontier() < timeline.getLiveFrom()) {
+            lanes.getLiveInput().skipOlderInput();
+        }
+        union.addListener(listener);
+        scheduleWork();
+    }
+
+    /** Returns STABLE, TENTATIVE or CORRECTING. */
+    public FeedState getState() {
+        if (!lanes.isTentative()) {
+            return FeedState.STABLE;
+        }
+        return lanes.isStableLaneBlocked() ? FeedState.TENTATIVE : FeedState.CORRECTING;
+    }
+
+    public Lane getStableLane() {
+        return lanes.getStableLane();
+    }
+
+    /** Runs {@code task} as soon as the stable lane is idle and {@link Lane#hasUsableState}, or after {@link #close}. */
+    public void runWithStableState(Runnable task) {
+        lanes.getStateWaiters().add(task);
+        scheduleWork();
+    }
+
+    /** Returns whether a worker uses the stable lane's program. Its state is unusable meanwhile, and after {@link #close}. */
+    public boolean isStepRunning() {
+        return !runner.isIdle(lanes.getStableLane());
+    }
+
+    /** Returns whether this fragment or one before it {@link #isOverloaded}. */
+    public boolean isBusy() {
+        return union.getInput().hasBusyProducer() || isOverloaded();
+    }
+
+    /** Returns whether live input is older than half of the deadline, and waits only for processing time. */
+    public boolean isOverloaded() {
+        return union.isLagging(lanes.getLiveLane().getOutputFrontier(), timeline.getDeadlineNanos() / 2)
+                && (!runner.isIdle(lanes.getLiveLane()) || lanes.findLiveWork() != null);
+    }
+
+    /** Returns whether input was absent from the newest tentative step. */
+    public boolean lacksCurrentInput() {
+        return lanes.isTentative() && lanes.getLiveLane().lacksCurrentInput();
+    }
+
+    /** Looks for work after a change that the union does not report, such as that of the input's quota or of the time. */
+    public void poll() {
+        if (lanes.getStableLane().getCursor() < union.getStableFrontier()) {
+            scheduleWork();
+        }
+    }
+
+    /** Returns whether no output is produced although input arrives: a step outlasts the deadline, or the tentative lane has failed. */
+    public boolean isOutputSuspended() {
+        if (runner.getBusyNanos(lanes.getLiveLane()) > timeline.getDeadlineNanos()) {
+            return true;
+        }
+        return !lanes.isTentative()
+                && lanes.getLiveInput()
+                                .findMinTentativeStart(lanes.getStableLane().getOutputFrontier())
+                        > lanes.getStableLane().getOutputFrontier()
+                && timeline.getOverdueFrontier() > lanes.getStableLane().getOutputFrontier();
+    }
+
+    /** Returns the time before which no lane reads input. */
+    public long getOldestCursor() {
+        Reviser.Revision revision = reviser.getRevision();
+        long cursor = revision == null
+                ? lanes.getStableLane().getCursor()
+                : Math.min(lanes.getStableLane().getCursor(), revision.lane().getCursor());
+        return Math.min(cursor, lanes.getLiveLane().getCursor());
+    }
+
+    /** Returns the time that foreground steps have taken on the event loop since the last call. */
+    public long takeBusyNanos() {
+        return turns.takeBusyNanos();
+    }
+
+    /** Stops the fragment. A running step is abandoned, and may use the program until it notices. */
+    public void close() {
+        closed = true;
+        runner.cancel();
+        revisionTimer.cancel();
+        union.removeListener(listener);
+        lanes.getStateWaiters().forEach(environment.scheduler()::execute);
+        lanes.getStateWaiters().clear();
+    }
+
+    private final class UnionListener implements SUnion.Listener {
+        @Override
+        public void onFrontierChange() {
+            scheduleWork();
+        }
+
+        @Override
+        public void onInputChange(Span span, long originNanos) {
+            if (lanes.isTentative() && span.from() < lanes.getLiveLane().getReadFrontier()) {
+                long to = Math.min(span.to(), lanes.getLiveLane().getReadFrontier());
+                lanes.getUnconfirmed().recordChange(span.from(), to);
+                reviser.recordChange(
+                        new Span(span.from(), to),
+                        originNanos,
+                        environment.clock().monotonicNanos());
+                scheduleRevisionCheck();
+            }
+        }
+    }
+
+    private void scheduleWork() {
+        if (closed) {
+            return;
+        }
+        if (backlog == Backlog.SKIP && runner.isIdle(lanes.getStableLane())) {
+            lanes.skipBacklog();
+        }
+        while (!closed
+                && !lanes.getStateWaiters().isEmpty()
+                && runner.isIdle(lanes.getStableLane())
+                && lanes.getStableLane().hasUsableState()) {
+            lanes.getStateWaiters().removeFirst().run();
+        }
+        turns.scheduleTurns();
+    }
+
+    /** A revision of backlog that has reached live input could never catch up with the tentative lane in the background. */
+    private boolean hasRevision(boolean isLive) {
+        Reviser.Revision revision = reviser.getRevision();
+        return revision != null
+                && isLive
+                        == (revision.isLive()
+                                || revision.lane().getCursor()
+                                        >= lanes.getLiveInput().getLiveFrom());
+    }
+
+    private final class WorkSource implements WorkScheduler.Source {
+        @Override
+        public @Nullable Work findForegroundWork() {
+            if (closed || runner.isBusy(false)) {
+                return null;
+            }
+            if (lanes.isTentative() && lanes.canConfirm() && runner.isIdle(lanes.getStableLane())) {
+                return Work.CONFIRM;
+            }
+            Work work = lanes.findLiveWork();
+            work = work == null && hasRevision(true) ? Work.REVISION : work;
+            return work != null && (work == Work.FORK ? lanes.canFork() : runner.isIdle(getLane(work))) ? work : null;
+        }
+
+        @Override
+        public @Nullable Work prepareBackgroundWork() {
+            if (closed || runner.isBusy(true)) {
+                return null;
+            }
+            Work work = lanes.canStepStableLane() ? Work.STABLE : hasRevision(false) ? Work.REVISION : null;
+            if (work == null || !runner.isIdle(getLane(work))) {
+                return null;
+            }
+            Work liveWork = lanes.findLiveWork();
+            if (liveWork == Work.STABLE || liveWork == Work.FORK) {
+                return null;
+            }
+            Lane lane = getLane(work);
+            if ((lanes.isTentative() && lane.sharesProgramWith(lanes.getLiveLane()))
+                    || (hasRevision(true) && lane.sharesProgramWith(getLane(Work.REVISION)))) {
+                try {
+                    lane.separateProgram();
+                } catch (RuntimeException exception) {
+                    new LaneListener(work, lane).onFailure(exception);
+                    return null;
+                }
+            }
+            return work;
+        }
+
+        @Override
+        public long getPosition(Work work) {
+            return getLane(work).getCursor();
+        }
+
+        @Override
+        public long getBackgroundOrder() {
+            return lanes.getStableLane().getCursor();
+        }
+
+        @Override
+        public boolean runWork(Work work, WorkerSlots.@Nullable Slot backgroundSlot) {
+            LaneListener laneListener = new LaneListener(work, getLane(work));
+            try {
+                switch (work) {
+                    case CONFIRM -> lanes.confirmOutput();
+                    case FORK -> {
+                        lanes.forkTentativeLane();
+                        scheduleRevisionCheck();
+                    }
+                    case TENTATIVE -> {
+                        if (!lanes.trySkipToLiveEdge()) {
+                            laneListener.startStep(backgroundSlot);
+                        }
+                    }
+                    case STABLE, REVISION -> laneListener.startStep(backgroundSlot);
+                }
+            } catch (RuntimeException exception) {
+                laneListener.onFailure(exception);
+            }
+            return runner.isBusy(backgroundSlot != null);
+        }
+
+        @Override
+        public void onTurnEnd() {
+            scheduleWork();
+        }
+    }
+
+    /** One step of a lane. */
+    private final class LaneListener implements StepRunner.Listener {
+        private final Work work;
+        private final Lane lane;
+        private final long originNanos;
+
+        LaneListener(Work work, Lane lane) {
+            this.work = work;
+            this.lane = lane;
+            originNanos = work == Work.REVISION
+                    ? Objects.requireNonNull(reviser.getRevision()).originNanos()
+                    : timeline.findOrigin(lane.getOutputFrontier());
+        }
+
+        void startStep(WorkerSlots.@Nullable Slot backgroundSlot) {
+            if (work == Work.REVISION && finishRevision()) {
+                return;
+            }
+            long spanEnd = timeline.findSpanEnd(
+                    lane.getOutputFrontier(), environment.clock().monotonicNanos());
+            long limit = switch (work) {
+                case STABLE -> Math.min(lanes.findStableStepLimit(), spanEnd);
+                case TENTATIVE -> Math.min(union.getTentativeFrontier(), spanEnd);
+                default -> findRevisionLimit();
+            };
+            limit = backlog == Backlog.SKIP ? union.getTurns().alignStepLimit(lane.getOutputFrontier(), limit) : limit;
+            long stableFrontier = work == Work.STABLE ? union.getStableFrontier() : Timestamps.BEGINNING;
+            Lane.Step step = lane.prepareStep(union.getInput(), limit, stableFrontier);
+            meter.recordStep(step.describeWork(backlog == Backlog.SKIP, work.getPurpose()));
+            runner.runStep(step, backgroundSlot, turns.findTimeoutNanos(work), this);
+        }
+
+        @Override
+        public void onOutput(@Nullable EncodedBucket bucket) {
+            long now = environment.clock().monotonicNanos();
+            if (bucket != null) {
+                output.emit(bucket, originNanos, work == Work.REVISION);
+            }
+            if (work == Work.STABLE) {
+                lanes.onStableAdvance();
+                return;
+            }
+            reviser.recordStep(lane, now);
+            if (work == Work.REVISION) {
+                finishRevision();
+            } else if (bucket != null) {
+                lanes.getUnconfirmed().recordOutput(bucket);
+            }
+        }
+
+        /** Output over partial input can be far larger than the stable output, so its failure says nothing about that. */
+        @Override
+        public void onFailure(RuntimeException error) {
+            if ((work != Work.TENTATIVE && work != Work.REVISION) || !lane.isInterrupted()) {
+                close();
+                output.onFailure(error);
+                return;
+            }
+            LOG.warn(
+                    "Discarding tentative output of {} before {}: {}",
+                    program.identity().fragment(),
+                    Timestamps.format(lane.getReadFrontier()),
+                    error.getMessage());
+            if (work == Work.REVISION) {
+                reviser.finishRevision(environment.clock().monotonicNanos());
+                scheduleRevisionCheck();
+            } else {
+                lanes.getLiveInput().recordFailedStep(lane.getReadFrontier());
+                lanes.discardTentativeLane();
+            }
+        }
+    }
+
+    private Lane getLane(Work work) {
+        return switch (work) {
+            case STABLE, CONFIRM, FORK -> lanes.getStableLane();
+            case TENTATIVE -> lanes.getLiveLane();
+            case REVISION -> Objects.requireNonNull(reviser.getRevision()).lane();
+        };
+    }
+
+    private long findRevisionLimit() {
+        return Math.min(
+                Objects.requireNonNull(reviser.getRevision()).end(),
+                lanes.getLiveLane().getOutputFrontier());
+    }
+
+    /** Ends the revision if it has reached its limit, and returns whether so. */
+    private boolean finishRevision() {
+        Reviser.Revision revision = Objects.requireNonNull(reviser.getRevision());
+        Lane lane = revision.lane();
+        boolean isFinished = lane.getOutputFrontier() >= findRevisionLimit();
+        if (isFinished) {
+            if (lane.getOutputFrontier() == lanes.getLiveLane().getOutputFrontier()) {
+                lanes.adoptRevision(revision);
+            }
+            reviser.finishRevision(environment.clock().monotonicNanos());
+        }
+        scheduleRevisionCheck();
+        return isFinished;
+    }
+
+    /** A live change is due at a known time, but the stable lane can become blocked at any. */
+    private void scheduleRevisionCheck() {
+        if (reviser.hasPendingChanges()) {
+            revisionTimer.requestWakeup(Math.min(
+                    hasLiveRevision() ? Long.MAX_VALUE : reviser.findLiveDueNanos(),
+                    environment.clock().monotonicNanos()
+                            + environment.timeouts().heartbeatIntervalNanos()));
+        }
+    }
+
+    private boolean hasLiveRevision() {
+        Reviser.Revision revision = reviser.getRevision();
+        return revision != null && revision.isLive();
+    }
+
+    private void startDueRevision() {
+        if (closed) {
+            return;
+        }
+        long now = environment.clock().monotonicNanos();
+        boolean isPostponed = reviser.hasPendingChanges() && isBusy();
+        if (reviser.hasPendingChanges()) {
+            reviser.expireChanges(
+                    now, union.getStableFrontier(), lanes.getStableLane().getOutputFrontier());
+            Reviser.Revision previous = reviser.getRevision();
+            if (!isPostponed) {
+                reviser.startDueRevision(
+                        now,
+                        lanes.getStableLane(),
+                        () -> lacksCurrentInput() && lanes.isStableLaneBlocked(),
+                        lanes::tryBranch);
+            }
+            if (previous != null && !previous.equals(reviser.getRevision())) {
+                runner.abandonStep(previous.lane());
+            }
+            // A due revision that has not started is tried again after each step, and at this interval.
+            revisionTimer.requestWakeup(reviser.findLiveDueNanos() > now ? reviser.findLiveDueNanos() : Long.MAX_VALUE);
+            revisionTimer.requestWakeup(now + environment.timeouts().heartbeatIntervalNanos());
+        }
+        scheduleWork();
+    }
+}

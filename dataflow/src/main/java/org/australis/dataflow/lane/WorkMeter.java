@@ -1,0 +1,53 @@
+package org.australis.dataflow.lane;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Counts the steps and input rows of one node's lanes. Their ratio to the ingested rows shows how much a fault repeats. */
+public final class WorkMeter {
+    /** What a step computes. */
+    public enum Purpose {
+        STABLE,
+        TENTATIVE,
+        REVISION,
+        /** A scan's answer to a fetch. */
+        RECOMPUTATION
+    }
+
+    /** The totals since the node started. */
+    public record Total(boolean isScan, Purpose purpose, long stepCount, long rowCount) {}
+
+    /**
+     * One step of a lane.
+     *
+     * @param program the name of the scan or fragment, which is unique on a node
+     * @param outputFrom equals {@code outputTo} if the step only warms up the lane's state
+     */
+    public record Step(String program, boolean isScan, Purpose purpose, long outputFrom, long outputTo, int rowCount) {}
+
+    private static final Purpose[] PURPOSES = Purpose.values();
+
+    private final long[] stepCounts = new long[2 * PURPOSES.length];
+    private final long[] rowCounts = new long[2 * PURPOSES.length];
+
+    private Consumer<Step> stepListener = _ -> {};
+
+    public void setStepListener(Consumer<Step> listener) {
+        stepListener = listener;
+    }
+
+    /** Call it before the scheduler is asked where to run the step, since a simulation derives the step's cost from it. */
+    public void recordStep(Step step) {
+        int index = 2 * step.purpose().ordinal() + (step.isScan() ? 1 : 0);
+        stepCounts[index]++;
+        rowCounts[index] += step.rowCount();
+        stepListener.accept(step);
+    }
+
+    public List<Total> listTotals() {
+        return IntStream.range(0, stepCounts.length)
+                .mapToObj(index -> new Total(index % 2 == 1, PURPOSES[index / 2], stepCounts[index], rowCounts[index]))
+                .toList();
+    }
+}

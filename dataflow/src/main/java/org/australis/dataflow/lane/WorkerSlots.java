@@ -1,0 +1,91 @@
+package org.australis.dataflow.lane;
+
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+
+/**
+ * Limits how many steps of one kind a node runs on worker threads. A step that runs for longer than the time slice
+ * gives up its slot and continues on its own thread, so an expensive query delays no other by more than that.
+ */
+public final class WorkerSlots {
+    private static final long LIVE_SLICE_NANOS = 50 * Timestamps.MILLISECOND;
+
+    /** Which steps use the slots. */
+    enum Kind {
+        LIVE(2, LIVE_SLICE_NANOS),
+        /** These threads get less CPU time, so their steps take longer without being more expensive. */
+        BACKGROUND(2, 20 * LIVE_SLICE_NANOS),
+        /** The output of such a step can fill a fragment's memory quota, so they never overlap. */
+        LARGE_OUTPUT(1, Timestamps.END);
+
+        private final int slotCount;
+        private final long sliceNanos;
+
+        Kind(int slotCount, long sliceNanos) {
+            this.slotCount = slotCount;
+            this.sliceNanos = sliceNanos;
+        }
+    }
+
+    /** The right to run one step. */
+    final class Slot {
+        private boolean isReleased;
+
+        /** Runs {@code work} on a worker, and releases the slot.  */
+        <T> CompletableFuture<T> runOnWorker(Supplier<T> work) {
+            Scheduler.Timer timer = scheduler.schedule(kind.sliceNanos, this::release);
+            CompletableFuture<T> result = scheduler.runOnWorker(kind == Kind.BACKGROUND, work);
+            Runnable endListener = () -> {
+                timer.cancel();
+                release();
+            };
+            Futures.addCallbacks(result, _ -> endListener.run(), _ -> endListener.run());
+            return result;
+        }
+
+        void release() {
+            if (!isReleased) {
+                isReleased = true;
+                freeCount++;
+                // A waiter may release its slot at once, so a direct call could recurse through all of them.
+                if (!waiters.isEmpty()) {
+                    scheduler.execute(WorkerSlots.this::grantSlots);
+                }
+            }
+        }
+    }
+
+    private record Waiter(long order, long sequence, Consumer<Slot> user) {}
+
+    private final Scheduler scheduler;
+    private final Kind kind;
+    private final PriorityQueue<Waiter> waiters =
+            new PriorityQueue<>(Comparator.comparingLong(Waiter::order).thenComparingLong(Waiter::sequence));
+    private int freeCount;
+    private long nextSequence;
+
+    WorkerSlots(Scheduler scheduler, Kind kind) {
+        this.scheduler = scheduler;
+        this.kind = kind;
+        freeCount = kind.slotCount;
+    }
+
+    /** Passes a slot to {@code user}, who must release it. Waiters are served in ascending {@code order}. */
+    void acquire(long order, Consumer<Slot> user) {
+        waiters.add(new Waiter(order, nextSequence++, user));
+        grantSlots();
+    }
+
+    private void grantSlots() {
+        while (freeCount > 0 && !waiters.isEmpty()) {
+            freeCount--;
+            waiters.remove().user().accept(new Slot());
+        }
+    }
+}

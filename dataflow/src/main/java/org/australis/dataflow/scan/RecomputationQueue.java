@@ -1,0 +1,165 @@
+package org.australis.dataflow.scan;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.io.Capacities;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.lane.ReplayGate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the steps of {@link ScanRecomputation}s outside the event loop, so a redo uses idle cores. The step that is
+ * earliest in event time runs first, and the others are at most one block ahead of it. So the recomputations move through
+ * the log together, and each block is read and decoded once.
+ */
+final class RecomputationQueue {
+    /** Enough to keep the threads busy between two turns of the loop, and few enough to end soon after the gate closes. */
+    private static final int MAX_RUNNING_STEP_COUNT = 24;
+
+    private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
+
+    private record Entry(ScanRecomputation recomputation, long position, long sequence) {}
+
+    private final Scheduler scheduler;
+    private final ReplayGate gate;
+    private final int blockRowCount;
+    private final RecomputedBuckets<RunningScan> buckets;
+    /** For each scan with several outputs that has a running step, the recomputations that may need no step after it. */
+    private final Map<RunningScan, List<Entry>> waitersByScan = new HashMap<>();
+
+    private final PriorityQueue<Entry> entries =
+            new PriorityQueue<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
+    /** The number of running steps of each block, oldest block first. */
+    private final LinkedHashMap<InputBlock, Integer> stepCounts = new LinkedHashMap<>();
+
+    /** Precedes the next block. */
+    private @Nullable CompletableFuture<Void> indexPrefetch;
+
+    private long nextSequence;
+    private int runningStepCount;
+    private boolean dispatchScheduled;
+
+    RecomputationQueue(Scheduler scheduler, ReplayGate gate, Capacities capacities) {
+        this.gate = gate;
+        buckets = new RecomputedBuckets<>(capacities.heapBytes() / HEAP_BYTES_PER_CACHE_BYTE);
+        // Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted.
+        blockRowCount = capacities.stepRowCount() * 5 / 2;
+        this.scheduler = scheduler;
+    }
+
+    /** Queues the step of a recomputation that begins at {@code position}. */
+    void submit(ScanRecomputation recomputation, long position) {
+        entries.add(new Entry(recomputation, position, nextSequence++));
+        scheduleDispatch();
+    }
+
+    /** Frees the blocks if no recomputation is running. */
+    void releaseBlocks() {
+        buckets.removeClosedScans(RunningScan::isClosed);
+        if (entries.isEmpty()) {
+            stepCounts.values().removeIf(count -> count == 0);
+        }
+    }
+
+    private void scheduleDispatch() {
+        if (!dispatchScheduled && !entries.isEmpty()) {
+            dispatchScheduled = true;
+            // Dispatching is cheap and other nodes wait for it, so it precedes the redo of any lane.
+            gate.runWhenOpen(() -> scheduler.executeInBackground(Timestamps.BEGINNING, this::dispatchNextStep));
+        }
+    }
+
+    private void dispatchNextStep() {
+        dispatchScheduled = false;
+        Entry entry = entries.remove();
+        try {
+            List<Entry> waiters = waitersByScan.get(entry.recomputation().getScan());
+            if (waiters != null) {
+                waiters.add(entry);
+            } else if (entry.recomputation().needsStep(buckets)
+                    && !tryStartStep(entry.recomputation(), entry.position())) {
+                entries.add(entry);
+                return;
+            }
+        } catch (RuntimeException exception) {
+            entry.recomputation().onFailure(Futures.unwrapError(exception));
+        }
+        scheduleDispatch();
+    }
+
+    /** Returns false if the step must wait for running work, whose end dispatches again. */
+    private boolean tryStartStep(ScanRecomputation recomputation, long position) {
+        if (runningStepCount == MAX_RUNNING_STEP_COUNT) {
+            return false;
+        }
+        ScanInput input = recomputation.getInput();
+        long stableEnd =
+                Math.min(input.getUnion().getStableFrontier(), input.getKey().rowsEnd());
+        if (position >= stableEnd) {
+
+            recomputation.startStep(input, Timestamps.END, _ -> {
+                runningStepCount--;
+                scheduleDispatch();
+            });
+            runningStepCount++;
+            return true;
+        }
+        InputBlock block = findOrReadBlock(input, position, stableEnd);
+        if (block == null || !block.getRows().isDone()) {
+            return false;
+        }
+        block.getRows().join();
+        RunningScan scan = recomputation.getScan();
+        recomputation.startStep(block, stableEnd, segments -> {
+            runningStepCount--;
+            stepCounts.merge(block, -1, Integer::sum);
+            List<Entry> waiters = waitersByScan.remove(scan);
+            if (waiters != null) {
+                entries.addAll(waiters);
+                if (!segments.isEmpty() && segments.getFirst().isStable()) {
+                    buckets.addBucket(scan, segments);
+                }
+            }
+            scheduleDispatch();
+        });
+        runningStepCount++;
+        stepCounts.merge(block, 1, Integer::sum);
+        if (scan.countOutputs() > 1) {
+            waitersByScan.put(scan, new ArrayList<>());
+        }
+        return true;
+    }
+
+    private @Nullable InputBlock findOrReadBlock(ScanInput input, long position, long stableEnd) {
+        for (InputBlock block : stepCounts.keySet()) {
+            if (block.contains(input, position)) {
+                return block;
+            }
+        }
+        stepCounts.values().removeIf(count -> count == 0);
+        // Only the successor of a running block is read ahead, so a recomputation that is behind catches up.
+        if (!stepCounts.keySet().stream().allMatch(block -> block.contains(input, position - 1))) {
+            return null;
+        }
+        if (indexPrefetch == null) {
+            indexPrefetch = input.prefetchIndexes(position, stableEnd, blockRowCount);
+            Futures.addCallbacks(indexPrefetch, _ -> scheduleDispatch(), _ -> scheduleDispatch());
+        }
+        if (!indexPrefetch.isDone()) {
+            return null;
+        }
+        indexPrefetch = null;
+        InputBlock block = new InputBlock(scheduler, input, position, stableEnd, blockRowCount);
+        stepCounts.put(block, 0);
+        Futures.addCallbacks(block.getRows(), _ -> scheduleDispatch(), _ -> scheduleDispatch());
+        return block;
+    }
+}

@@ -1,0 +1,108 @@
+package org.australis.dataflow.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.InputProgress;
+import org.australis.engine.PipelineCompiler;
+import org.australis.engine.PipelineFactory;
+import org.australis.engine.PipelineOptions;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.PlanNode;
+import org.australis.protocol.feed.MissingInput;
+import org.junit.jupiter.api.Test;
+
+/** A lane labels output as stable only if all input that can affect it was complete and committed when it was read. */
+class LaneTest {
+    private static final long TICK = SECOND / 10;
+    private static final Schema SCHEMA = Schema.of(new Field("ts", DataType.TIMESTAMP));
+    private static final MissingInput SITE =
+            new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("x"), "", 0);
+
+    private final Lane lane = createLane();
+
+    /** One row per tick, unless the site is absent. */
+    private record TickInput(boolean isAbsent) implements FragmentInput {
+        @Override
+        public List<InputProgress> getChannels() {
+            return List.of();
+        }
+
+        @Override
+        public long findStepEnd(long from, long limit, int maxRowCount) {
+            return limit;
+        }
+
+        @Override
+        public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
+            long[] times = LongStream.range(from / TICK, isAbsent ? from / TICK : to / TICK)
+                    .map(tick -> tick * TICK)
+                    .toArray();
+            sink.accept(new Batch(times.length, times, new Column[] {new Column.Longs(times, null)}), 0);
+            return isAbsent ? List.of(SITE) : List.of();
+        }
+    }
+
+    @Test
+    void inputThatCommitsAfterItWasReadAsAbsentKeepsItsWindowTentative() {
+        runStep(new TickInput(true), 4 * TICK, 0);
+        List<Bucket> buckets = new ArrayList<>();
+        while (lane.getCursor() < 3 * SECOND) {
+            buckets.add(runStep(new TickInput(false), 3 * SECOND, 3 * SECOND));
+        }
+        assertThat(buckets.getFirst().rows().getLongs(2)[0]).isEqualTo(6);
+        assertThat(buckets.getFirst().missing()).extracting(MissingInput::sites).containsExactly(List.of("x"));
+        assertThat(buckets.getLast().missing()).isEmpty();
+        assertThat(buckets.getLast().rows().getLongs(2)).containsOnly(10);
+    }
+
+    @Test
+    void inputThatIsAbsentBelowTheStableFrontierIsNotStable() {
+        assertThat(runStep(new TickInput(true), SECOND, SECOND).missing()).containsExactly(SITE);
+    }
+
+    private Bucket runStep(FragmentInput input, long limit, long stableFrontier) {
+        Lane.Step step = lane.prepareStep(input, limit, stableFrontier);
+        Bucket bucket = step.computeOutput(true).bucket();
+        step.advanceLane();
+        return bucket;
+    }
+
+    private static Lane createLane() {
+        AggregateCall count = new AggregateCall(
+                AggregateCall.Kind.COUNT, -1, DataType.BIGINT, false, new Field("row_count", DataType.BIGINT));
+        PlanNode plan = new PlanNode.WindowAggregate(
+                new PlanNode.Input(0, SCHEMA),
+                PlanNode.WindowAggregate.Phase.SINGLE,
+                0,
+                SECOND,
+                SECOND,
+                -1,
+                List.of(),
+                List.of(count));
+        Supplier<PipelineFactory> compiler =
+                () -> PipelineCompiler.compile(plan, new PipelineOptions(0, Map.of(), 1 << 20));
+        FragmentProgram program = new FragmentProgram(
+                "test",
+                compiler.get(),
+                compiler,
+                0,
+                SECOND,
+                MissingInput.ofFragment(MissingInput.Cause.BACKLOG, "q", 0, 0, 0),
+                1000,
+                List.of(),
+                1);
+        return Lane.createEmpty(program, 0);
+    }
+}

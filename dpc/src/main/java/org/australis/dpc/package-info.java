@@ -1,2 +1,0 @@
-/** SUnion, lanes and revision. */
-package org.australis.dpc;

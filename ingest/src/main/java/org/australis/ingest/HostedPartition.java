@@ -1,0 +1,162 @@
+package org.australis.ingest;
+
+import java.io.UncheckedIOException;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.ClockSkew;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.ingest.admission.ClockGuard;
+import org.australis.ingest.admission.Sequencer;
+import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.replication.EpochGuard;
+import org.australis.ingest.replication.Member;
+import org.australis.ingest.replication.Primary;
+import org.australis.ingest.store.PartitionStore;
+import org.australis.ingest.streams.CatalogReconciler;
+import org.australis.ingest.streams.PauseFiller;
+import org.australis.ingest.streams.StreamCoordinator;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles one node's copy of a partition, and runs its periodic work. */
+final class HostedPartition implements Member.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedPartition.class);
+    private static final long MAINTENANCE_PERIOD_NANOS = 2 * Timestamps.SECOND;
+    private static final String DEFAULT_RETENTION = "7d";
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final long retentionNanos;
+    private final PartitionStore store;
+    private final Member member;
+    private final Sequencer sequencer;
+    private final SourceGateway gateway;
+    private final StreamCoordinator coordinator;
+    private final CatalogReconciler reconciler;
+    private final PauseFiller pauseFiller;
+    private final TrimLimit trimLimit;
+    private final RetentionClock retentionClock = new RetentionClock();
+    private ClockSkew clockSkew = ClockSkew.DEFAULT;
+    private long clockSkewVersion;
+    private long nextMaintenanceNanos;
+
+    HostedPartition(
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            EpochGuard epochGuard,
+            TableDefinition table,
+            PartitionEntry entry,
+            String directory,
+            long maxChunkBytes) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
+        retentionNanos = retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
+        store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
+        member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
+        sequencer = new Sequencer(member);
+        ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
+        gateway = new SourceGateway(endpoint.environment(), member, sequencer, clockGuard);
+        coordinator = new StreamCoordinator(member, gateway::isSourceConnected, clockGuard::getRefusedTime);
+        reconciler = new CatalogReconciler(endpoint, catalog, member);
+        pauseFiller = new PauseFiller(endpoint, catalog, member);
+        trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
+    }
+
+    Member getMember() {
+        return member;
+    }
+
+    SourceGateway getGateway() {
+        return gateway;
+    }
+
+    StreamCoordinator getCoordinator() {
+        return coordinator;
+    }
+
+    /** Returns null until the copy has streams, so that a consumer turns to another member. */
+    @Nullable
+    PartitionView findView() {
+        return member.isReadable() ? findStoredView() : null;
+    }
+
+    /** Returns the copy even while it cannot be read, or null until it has streams. */
+    @Nullable
+    PartitionView findStoredView() {
+        return store.getView().getStreams().isEmpty() ? null : store.getView();
+    }
+
+    void poll() {
+        try {
+            if (endpoint.monotonicNanos() >= nextMaintenanceNanos) {
+                nextMaintenanceNanos = endpoint.monotonicNanos() + MAINTENANCE_PERIOD_NANOS;
+                runMaintenance();
+            }
+            member.poll();
+            gateway.updateIsolation();
+            gateway.recordSourceFrames();
+            gateway.resumeBacklog();
+            Primary primary = member.getPrimary();
+            if (primary != null) {
+                reconciler.poll(primary);
+                pauseFiller.poll(primary);
+            }
+        } catch (UncheckedIOException | AustralisException exception) {
+            LOG.warn(
+                    "Storage error in ingest partition {}: {}",
+                    member.getEntry().id(),
+                    exception.getMessage());
+        }
+    }
+
+    void close() {
+        member.close();
+        gateway.close();
+    }
+
+    @Override
+    public void onCommit() {
+        gateway.announceCommit(false);
+    }
+
+    @Override
+    public void onRoleChange() {
+        gateway.announceStatus();
+    }
+
+    /** ALTER TABLE can change the option. */
+    private ClockSkew getClockSkew() {
+        String table = member.getEntry().id().table();
+        long version = catalog.getSnapshot().getEntryVersion(TableEntry.KIND, table);
+        if (version != clockSkewVersion && version != 0) {
+            clockSkewVersion = version;
+            clockSkew = ClockSkew.fromTable(
+                    catalog.getSnapshot().get(TableEntry.KIND, table).definition());
+        }
+        return clockSkew;
+    }
+
+    private void runMaintenance() {
+        gateway.announceCommit(true);
+        long completeTime = retentionClock.advanceTime(
+                store.getCommitted().computeCompleteTime(), member.getClocks().getMedianTime());
+        long expiredBefore = Timestamps.subtract(completeTime, retentionNanos);
+        long limit = trimLimit.requestLimit(store.getLog().findTrimmableEnd(expiredBefore));
+        long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
+        member.setRetentionStart(retentionStart);
+        store.checkpointAndTrim(retentionStart);
+        store.getLog().scrubNextRecords(endpoint.capacities().blockBytes());
+        if (member.getEntry().members().size() > 1) {
+            store.removeDamagedChunks();
+        }
+    }
+}

@@ -1,0 +1,281 @@
+package org.australis.ingest;
+
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.catalog.security.SiteAuthorizer;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Scheduler;
+import org.australis.core.schema.TableDefinition;
+import org.australis.ingest.admission.SourceAcceptor;
+import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.replication.DiskProbe;
+import org.australis.ingest.replication.EpochGuard;
+import org.australis.ingest.replication.Member;
+import org.australis.ingest.replication.PeerAcceptor;
+import org.australis.ingest.replication.Probes;
+import org.australis.ingest.store.DiskSpace;
+import org.australis.ingest.streams.StreamCoordinator;
+import org.australis.ingest.streams.StreamMethods;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.Rpc;
+import org.australis.transport.session.Service;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The ingest members of one node. It opens and deletes copies as the replica sets change, and routes requests to them. */
+public final class IngestService implements LocalPartitions {
+    private static final Logger LOG = LoggerFactory.getLogger(IngestService.class);
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final RegionTopology topology;
+    private final long maxChunkBytes;
+    private final EpochGuard epochGuard;
+    private final CopyDirectories directories;
+    private final DiskProbe diskProbe;
+    private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
+    /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
+    private final Map<PartitionId, PartitionEntry> entries = new HashMap<>();
+
+    private final Router router = new Router();
+    private Scheduler.@Nullable Timer pollTimer;
+
+    public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
+        this(endpoint, catalog, topology, endpoint.capacities().chunkBytes());
+    }
+
+    /** {@code maxChunkBytes} is the size of a log file, which is the unit of trimming and of copying history. */
+    public IngestService(Endpoint endpoint, Catalog catalog, RegionTopology topology, long maxChunkBytes) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.topology = topology;
+        this.maxChunkBytes = maxChunkBytes;
+        epochGuard = new EpochGuard(endpoint.environment(), catalog);
+        directories = new CopyDirectories(endpoint.environment());
+        diskProbe = new DiskProbe(endpoint.environment());
+    }
+
+    public void start() {
+        endpoint.messenger().listen(Service.INGEST_REPLICATION, _ -> new PeerAcceptor(router, endpoint.capacities()));
+        endpoint.messenger()
+                .listen(
+                        Service.SOURCE,
+                        session -> new SourceAcceptor(router, new SiteAuthorizer(catalog, session.getPrincipal())));
+        Rpc rpc = endpoint.rpc();
+        rpc.register(Probes.PROBE, this::handleProbe);
+        rpc.register(
+                StreamMethods.DESCRIBE,
+                request -> coordinate(request.id(), coordinator -> coordinator.describe(request)));
+        rpc.register(
+                StreamMethods.FENCE,
+                request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));
+        rpc.register(
+                StreamMethods.CREATE,
+                request -> coordinate(request.id(), coordinator -> coordinator.createStreams(request)));
+        rpc.register(
+                StreamMethods.CHANGE_STATE,
+                request -> coordinate(request.id(), coordinator -> coordinator.changeState(request)));
+        rpc.register(StreamMethods.FORCE_TRUST, id -> {
+            getPartition(id).getMember().forceTrust();
+            return CompletableFuture.completedFuture(true);
+        });
+        catalog.addListener(this::learnEntries);
+        learnEntries(catalog.getSnapshot());
+        epochGuard.fetchEpochs();
+    }
+
+    @Override
+    public @Nullable PartitionView findPartition(PartitionId id) {
+        HostedPartition partition = partitions.get(id);
+        return partition == null ? null : partition.findView();
+    }
+
+    @Override
+    public @Nullable PartitionView findStoredPartition(PartitionId id) {
+        HostedPartition partition = partitions.get(id);
+        return partition == null ? null : partition.findStoredView();
+    }
+
+    @Override
+    public boolean isHistoryComplete(PartitionId id) {
+        Member member = findMember(id);
+        return member != null && member.isHistoryComplete();
+    }
+
+    /** Returns this node's part in a partition, or null if it holds no copy. */
+    public @Nullable Member findMember(PartitionId id) {
+        HostedPartition partition = partitions.get(id);
+        return partition == null ? null : partition.getMember();
+    }
+
+    /** Returns the entries of the partitions of which this node is a {@linkplain Member#isCurrent current} member. */
+    public List<PartitionEntry> listCurrentPartitions() {
+        return partitions.values().stream()
+                .map(HostedPartition::getMember)
+                .filter(Member::isCurrent)
+                .map(Member::getEntry)
+                .toList();
+    }
+
+    private void learnEntries(CatalogSnapshot snapshot) {
+        snapshot.list(PartitionEntry.KIND).forEach(this::learnEntry);
+    }
+
+    private PartitionEntry learnEntry(PartitionEntry entry) {
+        PartitionId id = entry.id();
+        PartitionEntry known = entries.get(id);
+        // Only a member decodes the table, which lists every stream.
+        if (catalog.getSnapshot().getEntryVersion(TableEntry.KIND, id.table()) != 0
+                && (known == null || entry.supersedes(known))) {
+            entries.put(id, entry);
+            boolean isNeeded = entry.members().contains(endpoint.name()) || directories.hasCopy(id);
+            if (isNeeded && !partitions.containsKey(id)) {
+                openPartition(
+                        catalog.getSnapshot().get(TableEntry.KIND, id.table()).definition(), entry);
+            }
+        }
+        Member member = findMember(id);
+        if (member == null) {
+            return entries.getOrDefault(id, entry);
+        }
+        member.learnEntry(entry);
+        return member.getEntry();
+    }
+
+    private void openPartition(TableDefinition table, PartitionEntry entry) {
+        try {
+            partitions.put(
+                    entry.id(),
+                    new HostedPartition(
+                            endpoint,
+                            catalog,
+                            topology,
+                            epochGuard,
+                            table,
+                            entry,
+                            directories.selectDirectory(entry),
+                            maxChunkBytes));
+        } catch (UncheckedIOException | AustralisException exception) {
+            LOG.error("Cannot open ingest partition {}: {}", entry.id(), exception.getMessage());
+            // The next report of the entry tries again.
+            entries.remove(entry.id());
+            return;
+        }
+        if (pollTimer == null) {
+            pollTimer = endpoint.scheduler()
+                    .scheduleRepeatedly(endpoint.timeouts().heartbeatIntervalNanos(), this::pollPartitions);
+        }
+    }
+
+    private void pollPartitions() {
+        for (HostedPartition partition : List.copyOf(partitions.values())) {
+            PartitionEntry entry = partition.getMember().getEntry();
+            if (entry.listHolders().contains(endpoint.name())) {
+                partition.poll();
+                reopenIfDamaged(partition);
+            } else {
+                LOG.info("Deleting the copy of {}: the members {} have its history", entry.id(), entry.members());
+                entries.put(entry.id(), entry);
+                partitions.remove(entry.id());
+                partition.close();
+                directories.deleteCopy(entry.id());
+            }
+        }
+    }
+
+    /** Recovers as after a restart: the copy keeps its intact prefix, is no longer trusted, and gets the rest from a peer. */
+    private void reopenIfDamaged(HostedPartition partition) {
+        PartitionEntry entry = partition.getMember().getEntry();
+        if (entry.members().size() > 1 && partition.getMember().getStore().hasDamagedTail()) {
+            LOG.warn("Reopening the copy of {}: a read has found damage in its newest entries", entry.id());
+            entries.put(entry.id(), entry);
+            partitions.remove(entry.id());
+            partition.close();
+            openPartition(
+                    catalog.getSnapshot()
+                            .get(TableEntry.KIND, entry.id().table())
+                            .definition(),
+                    entry);
+        }
+    }
+
+    private CompletableFuture<Probes.Status> handleProbe(Probes.Request request) {
+        CompletableFuture<Probes.Status> status = describeCopy(request);
+        Member member = findMember(request.id());
+        return request.testDisk() && (member == null || !member.isMember())
+                ? status.thenCombine(diskProbe.testDisk(), (value, isWorking) -> value.withDiskStalled(!isWorking))
+                : status;
+    }
+
+    private CompletableFuture<Probes.Status> describeCopy(Probes.Request request) {
+        PartitionEntry latest = request.entry() == null ? null : learnEntry(request.entry());
+        Member member = findMember(request.id());
+        if (member != null) {
+            return member.handleProbe(request.promise());
+        }
+        if (latest != null && (!entries.containsKey(request.id()) || directories.hasCopy(request.id()))) {
+            // This node cannot become a member yet. Its disk may hold the most complete log, so it must not appear
+            // empty.
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has not opened " + request.id());
+        }
+        return CompletableFuture.completedFuture(
+                Probes.Status.createWithoutCopy(latest, DiskSpace.measure(endpoint.storage()) == DiskSpace.FULL));
+    }
+
+    private <R> CompletableFuture<R> coordinate(
+            PartitionId id, Function<StreamCoordinator, CompletableFuture<R>> call) {
+        try {
+            return call.apply(getPartition(id).getCoordinator());
+        } catch (UncheckedIOException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "node " + endpoint.name() + " cannot write: " + exception.getMessage(),
+                    exception);
+        }
+    }
+
+    private HostedPartition getPartition(PartitionId id) {
+        HostedPartition partition = partitions.get(id);
+        if (partition == null) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "node " + endpoint.name() + " has no copy of " + id);
+        }
+        return partition;
+    }
+
+    private final class Router implements PeerAcceptor.Directory, SourceAcceptor.Directory {
+        @Override
+        public PartitionEntry learnEntry(PartitionEntry entry) {
+            return IngestService.this.learnEntry(entry);
+        }
+
+        @Override
+        public @Nullable Member findMember(PartitionId id) {
+            return IngestService.this.findMember(id);
+        }
+
+        @Override
+        public @Nullable SourceGateway findGateway(PartitionId id) {
+            HostedPartition partition = partitions.get(id);
+            return partition == null ? null : partition.getGateway();
+        }
+
+        @Override
+        public @Nullable PartitionEntry findEntry(PartitionId id) {
+            return entries.get(id);
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package org.australis.ingest;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.replication.Probes;
+import org.australis.ingest.streams.PartitionCaller;
+import org.australis.ingest.streams.SiteTimes;
+import org.australis.ingest.streams.StreamCreator;
+import org.australis.ingest.streams.StreamMethods;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.source.Term;
+import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
+
+/** The stream statements. Any node can run them. The futures fail with an {@code AustralisException}. */
+public final class StreamAdministration {
+    private static final long DESCRIBE_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+    private final RegionTopology topology;
+    private final PartitionCaller caller;
+
+    public StreamAdministration(Endpoint endpoint, Catalog catalog, RegionTopology topology) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.topology = topology;
+        caller = new PartitionCaller(endpoint, catalog);
+    }
+
+    /** Creates all of the streams or none, and returns them with their resolved starts. */
+    public CompletableFuture<List<TableEntry.Stream>> createStreams(String table, List<NewStream> streams) {
+        if (streams.isEmpty()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        List<String> pausedNames =
+                streams.stream().filter(NewStream::paused).map(NewStream::name).toList();
+        return StreamCreator.createStreams(endpoint, catalog, topology, table, streams)
+                .thenCompose(created -> callPrimaries(
+                                table, streams.stream().map(NewStream::name).toList(), null)
+                        .thenCompose(_ -> callPrimaries(table, pausedNames, StreamState.PAUSED))
+                        .handle((_, error) -> {
+                            if (error != null) {
+                                throw new AustralisException(
+                                        AustralisException.Code.UNAVAILABLE,
+                                        "the streams are created, but not ready or not paused yet: "
+                                                + Futures.unwrapError(error).getMessage());
+                            }
+                            return created;
+                        }));
+    }
+
+    /** Pauses, resumes or closes streams. Pausing and closing abandon the holes of a stream. */
+    public CompletableFuture<Void> changeStreamStates(String table, List<String> streamNames, StreamState state) {
+        return callPrimaries(table, streamNames, state);
+    }
+
+    /** Returns the latest event time of the partitions that answer, or {@code Timestamps.BEGINNING} before any input. */
+    public CompletableFuture<Long> findLatestTime(String table) {
+        return describePartitions(table, false)
+                .thenApply(descriptions -> SiteTimes.resolveLatest(descriptions.stream()
+                        .map(StreamMethods.Description::latest)
+                        .toList()));
+    }
+
+    /** Returns the status of each stream. The state is "unknown" where no member of the partition answers. */
+    public CompletableFuture<List<ClusterStatus.StreamStatus>> listStreamStatuses(String table) {
+        return describePartitions(table, true).thenApply(descriptions -> {
+            Map<String, ClusterStatus.StreamStatus> statuses = new HashMap<>();
+            descriptions.forEach(
+                    description -> description.streams().forEach(status -> statuses.put(status.name(), status)));
+            return catalog.getSnapshot().get(TableEntry.KIND, table).streams().stream()
+                    .map(stream -> statuses.getOrDefault(
+                            stream.name(),
+                            new ClusterStatus.StreamStatus(
+                                    table,
+                                    stream.name(),
+                                    stream.site(),
+                                    stream.region(),
+                                    "unknown",
+                                    stream.start(),
+                                    stream.start(),
+                                    List.of(),
+                                    List.of(),
+                                    0,
+                                    false,
+                                    0,
+                                    endpoint.environment().clock().wallNanos(),
+                                    Timestamps.BEGINNING)))
+                    .toList();
+        });
+    }
+
+    /**
+     * Overrides the trust rule for a partition whose surviving members have all restarted while another is lost for
+     * good. The most complete copy that answers seeds a new set. Entries that only the lost member had are gone.
+     *
+     * @return the node whose copy was chosen
+     */
+    public CompletableFuture<String> forceRecovery(String table, String region) {
+        PartitionId id = new PartitionId(table, region);
+        return CompletableFuture.completedFuture(catalog.getSnapshot())
+                .thenApply(snapshot -> snapshot.get(PartitionEntry.KIND, id.toString()))
+                .thenCompose(entry -> Probes.probeNodes(
+                        endpoint.rpc(),
+                        entry.members(),
+                        new Probes.Request(id, entry, Term.NONE, false),
+                        DESCRIBE_TIMEOUT_NANOS))
+                .thenCompose(statuses -> {
+                    if (statuses.values().stream().anyMatch(Probes.Status::hasPrimary)) {
+                        throw new AustralisException(
+                                AustralisException.Code.CONFLICT,
+                                "ingest partition " + id + " has a primary and needs no recovery");
+                    }
+                    String node = statuses.entrySet().stream()
+                            .filter(status -> !status.getValue().diskStalled())
+                            .max(Comparator.comparing(
+                                    status -> status.getValue().lastPosition()))
+                            .orElseThrow(() -> new AustralisException(
+                                    AustralisException.Code.UNAVAILABLE,
+                                    "no member of ingest partition " + id + " answers and has a working disk"))
+                            .getKey();
+                    return endpoint.rpc()
+                            .call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS)
+                            .thenApply(_ -> node);
+                });
+    }
+
+    private CompletableFuture<Void> callPrimaries(String table, List<String> streamNames, @Nullable StreamState state) {
+        return CompletableFuture.completedFuture(catalog.getSnapshot())
+                .thenApply(snapshot -> groupByRegion(snapshot.get(TableEntry.KIND, table), streamNames))
+                .thenCompose(namesByRegion -> CompletableFuture.allOf(namesByRegion.entrySet().stream()
+                        .map(group -> {
+                            PartitionId id = new PartitionId(table, group.getKey());
+                            return caller.call(
+                                    id,
+                                    StreamMethods.CHANGE_STATE,
+                                    new StreamMethods.StateRequest(id, group.getValue(), state),
+                                    2 * PartitionCaller.COMMIT_TIMEOUT_NANOS);
+                        })
+                        .toArray(CompletableFuture<?>[]::new)));
+    }
+
+    private static Map<String, List<String>> groupByRegion(TableEntry table, List<String> streamNames) {
+        Map<String, String> regionsByName = new HashMap<>();
+        table.streams().forEach(stream -> regionsByName.put(stream.name(), stream.region()));
+        Map<String, List<String>> namesByRegion = new TreeMap<>();
+        for (String name : streamNames) {
+            String region = regionsByName.get(name);
+            if (region == null) {
+                throw new AustralisException(
+                        AustralisException.Code.NOT_FOUND,
+                        "table '" + table.definition().name() + "' has no stream '" + name + "'");
+            }
+            namesByRegion.computeIfAbsent(region, _ -> new ArrayList<>()).add(name);
+        }
+        return namesByRegion;
+    }
+
+    private CompletableFuture<List<StreamMethods.Description>> describePartitions(
+            String table, boolean includeStreams) {
+        return caller.describePartitions(
+                PartitionCaller.listPartitions(catalog.getSnapshot(), table), includeStreams, DESCRIBE_TIMEOUT_NANOS);
+    }
+}

@@ -1,0 +1,146 @@
+package org.australis.ingest.admission;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Futures;
+import org.australis.ingest.replication.Member;
+import org.australis.ingest.replication.Primary;
+import org.australis.protocol.source.MemberMessage;
+import org.australis.protocol.source.SourceMessage;
+import org.australis.transport.session.Session;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Throttles the backlog of a partition's sources, at foreground priority. A segment waits here until commits have made
+ * room in the {@link CommitWindow}, and its receipt then returns credit to its source. The sources share the credit of
+ * one connection equally, which bounds the queue.
+ */
+final class BacklogQueue {
+    private static final Logger LOG = LoggerFactory.getLogger(BacklogQueue.class);
+    /** Only very large segments, or sources that ignore their credit, reach this. Further segments are deferred. */
+    private static final long MAX_QUEUED_BYTES = 2L * SourceMessage.MAX_SEGMENT_BYTES;
+    /** One task admits this fraction of a connection's credit, so that the loop's time slices bound the delay of live segments. */
+    private static final int TASKS_PER_CREDIT = 64;
+
+    private record QueuedSegment(Session session, SourceMessage.Segment message, int byteCount) {}
+
+    private final Environment environment;
+    private final Member member;
+    private final BiConsumer<Session, SourceMessage.Segment> admitter;
+    private final CommitWindow window = new CommitWindow();
+    private final Set<Session> sessions = new LinkedHashSet<>();
+    private final Deque<QueuedSegment> segments = new ArrayDeque<>();
+    private long queuedBytes;
+    private boolean admissionScheduled;
+
+    /** {@code admitter} sends the receipt of a segment, whether or not {@code member} is the primary. */
+    BacklogQueue(Environment environment, Member member, BiConsumer<Session, SourceMessage.Segment> admitter) {
+        this.environment = environment;
+        this.member = member;
+        this.admitter = admitter;
+    }
+
+    void addSession(Session session) {
+        if (sessions.isEmpty()) {
+            window.reset();
+        }
+        if (sessions.add(session)) {
+            announceCredit();
+        }
+    }
+
+    /** The source sends its queued segments again on its next session. */
+    void removeSession(Session session) {
+        if (sessions.remove(session)) {
+            segments.removeIf(segment -> segment.session().equals(session));
+            queuedBytes = segments.stream().mapToLong(QueuedSegment::byteCount).sum();
+            announceCredit();
+        }
+    }
+
+    void addSegment(Session session, SourceMessage.Segment message) {
+        if (queuedBytes >= MAX_QUEUED_BYTES) {
+            session.send(new MemberMessage.Receipt(message.id(), null, null)::write);
+            return;
+        }
+        segments.add(new QueuedSegment(session, message, message.estimateMemoryBytes()));
+        queuedBytes += segments.getLast().byteCount();
+        scheduleAdmission();
+    }
+
+    void scheduleAdmission() {
+        if (!admissionScheduled
+                && !segments.isEmpty()
+                && getAvailableBytes() > 0
+                && !member.getStore().getView().isBacklogPostponed()) {
+            admissionScheduled = true;
+            environment.scheduler().execute(this::admitSegments);
+        }
+    }
+
+    void close() {
+        sessions.forEach(Session::close);
+        sessions.clear();
+        segments.clear();
+    }
+
+    private void announceCredit() {
+        for (Session session : sessions) {
+            session.send(new MemberMessage.Credit(environment.capacities().creditBytes() / sessions.size())::write);
+        }
+    }
+
+    /** A member that is not the primary logs nothing, so it answers at once. */
+    private long getAvailableBytes() {
+        Primary primary = member.getPrimary();
+        return primary == null ? Long.MAX_VALUE : window.getAvailableBytes(primary.isReplicating());
+    }
+
+    private void admitSegments() {
+        admissionScheduled = false;
+        long maxBytes = Math.min(getAvailableBytes(), environment.capacities().creditBytes() / TASKS_PER_CREDIT);
+        long byteCount = 0;
+        while (byteCount < maxBytes && !segments.isEmpty()) {
+            QueuedSegment segment = segments.removeFirst();
+            queuedBytes -= segment.byteCount();
+            byteCount += segment.byteCount();
+            admitSegment(segment);
+        }
+        Primary primary = member.getPrimary();
+        if (primary != null && byteCount > 0) {
+            awaitCommit(primary, byteCount);
+        }
+        scheduleAdmission();
+    }
+
+    private void admitSegment(QueuedSegment segment) {
+        try {
+            admitter.accept(segment.session(), segment.message());
+        } catch (AustralisException exception) {
+            LOG.warn(
+                    "Resetting the backlog session of {} with {}: {}",
+                    segment.session().getPeerName(),
+                    member.getEntry().id(),
+                    exception.getMessage());
+            segment.session().close();
+            removeSession(segment.session());
+        }
+    }
+
+    private void awaitCommit(Primary primary, long byteCount) {
+        window.recordAdmission(byteCount);
+        Futures.addCallbacks(
+                primary.awaitCommit(),
+                _ -> {
+                    window.recordCommit(byteCount, primary.getQueueNanos(), !segments.isEmpty());
+                    scheduleAdmission();
+                },
+                _ -> window.recordAbort(byteCount));
+    }
+}

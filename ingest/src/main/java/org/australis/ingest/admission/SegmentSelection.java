@@ -1,0 +1,106 @@
+package org.australis.ingest.admission;
+
+import java.util.BitSet;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.ingest.StreamState;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.state.Coverage;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamProgress;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.ingest.store.PartitionStore;
+import org.australis.ingest.store.SegmentRows;
+import org.australis.ingest.store.StreamColumns;
+import org.australis.protocol.source.Hole;
+import org.australis.protocol.source.MemberMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a segment that the primary passes to its {@link Sequencer}, and what it tells the source about the rest.
+ *
+ * @param segment null if all streams of the segment are deferred
+ */
+record SegmentSelection(@Nullable SegmentRows segment, MemberMessage.Details details) {
+    /** With {@code toleratesPause}, omits the rows of abandoned spans, and the paused streams that have a new span. */
+    static SegmentSelection selectPart(PartitionStore store, SegmentRows source, boolean toleratesPause) {
+        PartitionState logged = store.getLogged();
+        LogEntry.Segment extent = source.segment();
+        Hole hole = findHole(logged, extent);
+        if (!toleratesPause) {
+            return new SegmentSelection(source, new MemberMessage.Details("", new BitSet(), hole));
+        }
+        BitSet abandonedRows = findAbandonedRows(logged, store.getColumns(), source);
+        SegmentRows remainder = removeRows(source, abandonedRows);
+        BitSet activeStreams = (BitSet) extent.streams().clone();
+        String pausedStream = "";
+        for (int index : extent.streams().stream().toArray()) {
+            StreamProgress stream = logged.getStream(index);
+            if (stream.getState() == StreamState.PAUSED && !stream.getCoverage().contains(extent.from(), extent.to())) {
+                activeStreams.clear(index);
+                pausedStream = pausedStream.isEmpty() ? stream.getDefinition().name() : pausedStream;
+            }
+        }
+        return new SegmentSelection(
+                activeStreams.isEmpty()
+                        ? null
+                        : remainder.cut(new StreamSpan(activeStreams, extent.from(), extent.to()), store.getColumns()),
+                new MemberMessage.Details(pausedStream, abandonedRows, hole));
+    }
+
+    /** Returns whether the source must send the segment again, also if {@link #segment} is admitted. */
+    boolean isDeferred() {
+        return !details.pausedStream().isEmpty();
+    }
+
+    private static @Nullable Hole findHole(PartitionState logged, LogEntry.Segment extent) {
+        BitSet streams = extent.streams();
+        for (int index = streams.nextSetBit(0); index >= 0; index = streams.nextSetBit(index + 1)) {
+            Coverage coverage = logged.getStream(index).getCoverage();
+            if (coverage.getFrontier() < extent.from()) {
+                long streamCount = streams.stream()
+                        .filter(other -> logged.getStream(other).getCoverage().getFrontier() == coverage.getFrontier())
+                        .count();
+                return new Hole(
+                        logged.getStream(index).getDefinition().name(),
+                        (int) streamCount,
+                        coverage.findGaps(coverage.getFrontier(), extent.from()).getFirst());
+            }
+        }
+        return null;
+    }
+
+    private static BitSet findAbandonedRows(PartitionState logged, StreamColumns columns, SegmentRows source) {
+        BitSet abandonedRows = new BitSet();
+        LogEntry.Segment extent = source.segment();
+        if (extent.streams().stream()
+                .allMatch(index -> logged.getStream(index)
+                        .getAbandonedSpans()
+                        .intersect(extent.from(), extent.to())
+                        .isEmpty())) {
+            return abandonedRows;
+        }
+        Batch rows = source.rows();
+        int streamColumn = columns.getTable().streamColumn();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int index = streamColumn < 0
+                    ? extent.streams().nextSetBit(0)
+                    : columns.findStreamIndex(rows.getColumn(streamColumn), row);
+            long time = rows.times()[row];
+            abandonedRows.set(row, logged.getStream(index).getAbandonedSpans().contains(time, time + 1));
+        }
+        return abandonedRows;
+    }
+
+    private static SegmentRows removeRows(SegmentRows source, BitSet removedRows) {
+        if (removedRows.isEmpty()) {
+            return source;
+        }
+        int[] indexes = IntStream.range(0, source.rows().rowCount())
+                .filter(row -> !removedRows.get(row))
+                .toArray();
+        Batch rows = indexes.length == 0 ? Batch.EMPTY : source.rows().gather(indexes, indexes.length);
+        LogEntry.Segment extent = source.segment();
+        return SegmentRows.encode(LogEntry.Segment.describe(extent.streams(), extent.from(), extent.to(), rows), rows);
+    }
+}

@@ -1,0 +1,240 @@
+package org.australis.ingest.admission;
+
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
+import org.australis.core.batch.RowOrder;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Values;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.store.SegmentRows;
+import org.australis.ingest.store.StreamColumns;
+import org.australis.protocol.source.SourceMessage;
+
+/** Checks a source's segment against the table and the streams. Errors are INVALID and name the row and column. */
+final class SegmentValidator {
+    private final StreamColumns columns;
+    private final TableDefinition table;
+    private final BitSet streams;
+    private final SourceMessage.Segment message;
+
+    private SegmentValidator(StreamColumns columns, BitSet streams, SourceMessage.Segment message) {
+        this.columns = columns;
+        this.table = columns.getTable();
+        this.streams = streams;
+        this.message = message;
+    }
+
+    /** Returns the segment as a log entry. In a segment of one stream, NULL stream and site values are filled in. */
+    static SegmentRows validate(StreamColumns columns, BitSet streams, SourceMessage.Segment message) {
+        return new SegmentValidator(columns, streams, message).validateSegment();
+    }
+
+    private SegmentRows validateSegment() {
+        checkSpan();
+        Batch received = decodeRows();
+        if (received.isEmpty()) {
+            return SegmentRows.encode(
+                    LogEntry.Segment.createEmpty(streams, message.from(), message.to(), false), received);
+        }
+        checkColumnTypes(received);
+        Column[] values = received.columns().clone();
+        int firstStream = streams.nextSetBit(0);
+        boolean changed = received.findTimeColumn() != table.timeColumn();
+        if (streams.cardinality() == 1) {
+            changed |= fillNulls(
+                    values, table.streamColumn(), columns.getStreamValues(), firstStream, received.rowCount());
+            changed |= fillNulls(values, table.siteColumn(), columns.getSiteValues(), firstStream, received.rowCount());
+        } else if (table.streamColumn() < 0) {
+            throw createError(
+                    "table '" + table.name() + "' has no stream column, so a segment with rows must have one stream");
+        }
+        Batch rows = new Batch(received.rowCount(), received.getLongs(table.timeColumn()), values);
+        for (int column = 0; column < values.length; column++) {
+            checkValues(rows, column);
+        }
+        checkStreamsAndTimes(rows, firstStream);
+        LogEntry.Segment segment = LogEntry.Segment.describe(streams, message.from(), message.to(), rows);
+        return changed
+                ? SegmentRows.encode(segment, rows)
+                : new SegmentRows(segment, rows, EncodedEntry.encode(segment, message.rows()));
+    }
+
+    private void checkSpan() {
+        if (streams.isEmpty()) {
+            throw createError("it names no stream");
+        }
+        if (message.from() >= message.to()) {
+            throw createError("'from' must be before 'to'");
+        }
+        for (long boundary : new long[] {message.from(), message.to()}) {
+            if (boundary != Timestamps.BEGINNING
+                    && boundary != Timestamps.END
+                    && (boundary < Timestamps.MIN_ROW_TIME || boundary > Timestamps.MAX_ROW_TIME + 1)) {
+                throw createError("boundary " + Timestamps.format(boundary) + " is outside the years 1800 to 2199");
+            }
+        }
+    }
+
+    private Batch decodeRows() {
+        if (message.rows().length > SourceMessage.MAX_SEGMENT_BYTES) {
+            throw createError("its rows take " + message.rows().length + " bytes; the limit is "
+                    + SourceMessage.MAX_SEGMENT_BYTES);
+        }
+        try {
+            return BatchCodec.decode(message.rows());
+        } catch (AustralisException exception) {
+            throw createError(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private void checkColumnTypes(Batch rows) {
+        if (rows.columns().length != table.schema().size()) {
+            throw createError("its rows have " + rows.columns().length + " columns; expected "
+                    + table.schema().size());
+        }
+        for (int column = 0; column < rows.columns().length; column++) {
+            DataType type = table.schema().getType(column);
+            if (rows.getColumn(column).physicalType() != type.physicalType()) {
+                throw createError(
+                        0, column, "holds " + rows.getColumn(column).physicalType() + " values; expected " + type);
+            }
+        }
+    }
+
+    private static boolean fillNulls(Column[] values, int column, Column streamValues, int stream, int rowCount) {
+        if (column < 0 || values[column].nulls() == null) {
+            return false;
+        }
+        ColumnBuilder builder = new ColumnBuilder(values[column].physicalType(), rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            if (values[column].isNull(row)) {
+                builder.appendRow(streamValues, stream);
+            } else {
+                builder.appendRow(values[column], row);
+            }
+        }
+        values[column] = builder.build();
+        return true;
+    }
+
+    private void checkValues(Batch rows, int column) {
+        DataType type = table.schema().getType(column);
+        Column values = rows.getColumn(column);
+        if (values.nulls() != null) {
+            boolean required = !type.nullable() || column == table.timeColumn() || column == table.streamColumn();
+            for (int row = 0; row < rows.rowCount(); row++) {
+                if (values.isNull(row) && required) {
+                    throw createError(row, column, "is NULL, but the column is NOT NULL");
+                }
+                if (values.isNull(row) && !isZero(values, row)) {
+                    throw createError(row, column, "is NULL, but holds a value other than zero");
+                }
+            }
+        }
+        switch (type.kind()) {
+            case BOOLEAN -> checkRange(rows, column, row -> rows.getInts(column)[row], 0, 1);
+            case TIMESTAMP ->
+                checkRange(
+                        rows,
+                        column,
+                        row -> rows.getLongs(column)[row],
+                        Timestamps.MIN_ROW_TIME,
+                        Timestamps.MAX_ROW_TIME);
+            case DECIMAL -> {
+                long maximum = Math.powExact(10L, type.precision()) - 1;
+                checkRange(rows, column, row -> rows.getLongs(column)[row], -maximum, maximum);
+            }
+            default -> {}
+        }
+    }
+
+    private void checkRange(Batch rows, int column, IntToLongFunction getValue, long minimum, long maximum) {
+        for (int row = 0; row < rows.rowCount(); row++) {
+            long value = getValue.applyAsLong(row);
+            if (value < minimum || value > maximum) {
+                throw createError(
+                        row,
+                        column,
+                        "holds " + value + ", which is outside the range of "
+                                + table.schema().getType(column));
+            }
+        }
+    }
+
+    private static boolean isZero(Column column, int row) {
+        return switch (column) {
+            case Column.Ints ints -> ints.values()[row] == 0;
+            case Column.Longs longs -> longs.values()[row] == 0;
+            case Column.Doubles doubles -> Double.doubleToRawLongBits(doubles.values()[row]) == 0;
+            case Column.Bytes bytes -> bytes.getLength(row) == 0;
+        };
+    }
+
+    private void checkStreamsAndTimes(Batch rows, int firstStream) {
+        for (int row = 0; row < rows.rowCount(); row++) {
+            int stream = table.streamColumn() < 0
+                    ? firstStream
+                    : columns.findStreamIndex(rows.getColumn(table.streamColumn()), row);
+            if (stream < 0 || !streams.get(stream)) {
+                throw createError(
+                        row,
+                        table.streamColumn(),
+                        "holds " + formatValue(rows, table.streamColumn(), row)
+                                + ", which is not a stream of the segment");
+            }
+            TableEntry.Stream definition = columns.getStreams().get(stream);
+            long time = rows.times()[row];
+            if (time < message.from() || time >= message.to()) {
+                throw createError(
+                        row, table.timeColumn(), "holds " + Timestamps.format(time) + ", which is outside the span");
+            }
+            if (time < definition.start()) {
+                throw createError(
+                        row,
+                        table.timeColumn(),
+                        "holds " + Timestamps.format(time) + ", but stream '" + definition.name() + "' starts at "
+                                + Timestamps.format(definition.start()));
+            }
+            if (table.siteColumn() >= 0
+                    && RowOrder.compareValues(rows.getColumn(table.siteColumn()), row, columns.getSiteValues(), stream)
+                            != 0) {
+                throw createError(
+                        row,
+                        table.siteColumn(),
+                        "holds " + formatValue(rows, table.siteColumn(), row) + ", but stream '" + definition.name()
+                                + (definition.site().isEmpty()
+                                        ? "' has no site"
+                                        : "' is of site '" + definition.site() + "'"));
+            }
+        }
+    }
+
+    private String formatValue(Batch rows, int column, int row) {
+        String text =
+                Values.formatText(rows.getColumn(column), row, table.schema().getType(column));
+        return text == null ? "NULL" : Values.quoteText(text);
+    }
+
+    private AustralisException createError(int row, int column, String cause) {
+        return createError("row " + (row + 1) + ", column '"
+                + table.schema().getField(column).name() + "' " + cause);
+    }
+
+    private AustralisException createError(String cause) {
+        String subject = streams.isEmpty()
+                ? ""
+                : " of stream '"
+                        + columns.getStreams().get(streams.nextSetBit(0)).name() + "'";
+        return AustralisException.invalid("segment " + new Span(message.from(), message.to()) + subject + ": " + cause);
+    }
+}

@@ -1,0 +1,179 @@
+package org.australis.ingest.admission;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.StreamState;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.replication.Member;
+import org.australis.ingest.replication.Primary;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamProgress;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.ingest.store.DiskSpace;
+import org.australis.ingest.store.PartitionStore;
+import org.australis.ingest.store.SegmentRows;
+import org.jspecify.annotations.Nullable;
+
+/** The primary's rule for segments: the first content logged for a span wins. */
+public final class Sequencer {
+    private final Member member;
+
+    public Sequencer(Member member) {
+        this.member = member;
+    }
+
+    /**
+     * Appends those parts of a segment that the log lacks, if the other parts equal the log. Otherwise appends nothing.
+     *
+     * @return null; or CONFLICT, or TRIMMED after appending, which hold once the present log is committed; or UNAVAILABLE
+     *     to have it sent again
+     */
+    public @Nullable AustralisException admit(Primary primary, SegmentRows source, long originNanos) {
+        PartitionStore store = member.getStore();
+        PartitionState logged = store.getLogged();
+        LogEntry.Segment segment = source.segment();
+        AustralisException trimmedOutcome = null;
+        for (StreamSpan overlap : listOverlaps(segment)) {
+            AustralisException refusal = compareOverlap(source, overlap);
+            if (refusal != null && refusal.code() == AustralisException.Code.TRIMMED) {
+                trimmedOutcome = refusal;
+            } else if (refusal != null) {
+                return refusal;
+            }
+        }
+        List<StreamSpan> gaps = logged.findGaps(segment.streams(), segment.from(), segment.to());
+        for (StreamSpan gap : gaps) {
+            AustralisException refusal = checkGap(primary, segment, gap);
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        for (StreamSpan gap : gaps) {
+            SegmentRows piece = source.cut(gap, store.getColumns());
+            primary.append(piece.encoded(), piece.rows(), originNanos);
+        }
+        return trimmedOutcome;
+    }
+
+    /** Returns whether the local log has no conflict with a segment: no other rows, and no paused stream in a gap. */
+    boolean isAdmissible(SegmentRows source) {
+        PartitionState logged = member.getStore().getLogged();
+        LogEntry.Segment segment = source.segment();
+        return listOverlaps(segment).stream().allMatch(overlap -> compareOverlap(source, overlap) == null)
+                && segment.streams().stream()
+                        .mapToObj(logged::getStream)
+                        .noneMatch(stream -> stream.getState() == StreamState.PAUSED
+                                && !stream.getCoverage().contains(segment.from(), segment.to()));
+    }
+
+    private List<StreamSpan> listOverlaps(LogEntry.Segment segment) {
+        PartitionState logged = member.getStore().getLogged();
+        return StreamSpan.collect(
+                segment.streams(),
+                index -> logged.getStream(index).getCoverage().intersect(segment.from(), segment.to()));
+    }
+
+    private @Nullable AustralisException checkGap(Primary primary, LogEntry.Segment segment, StreamSpan gap) {
+        boolean extendsPrefix = false;
+        for (int index = gap.streams().nextSetBit(0);
+                index >= 0;
+                index = gap.streams().nextSetBit(index + 1)) {
+            StreamProgress stream = member.getStore().getLogged().getStream(index);
+            if (stream.getState() == StreamState.PAUSED) {
+                // A deposed primary may have missed a RESUME. It cannot commit this entry, so its refusal never holds.
+                BitSet pausedStream = new BitSet();
+                pausedStream.set(index);
+                primary.append(new LogEntry.PauseChange(pausedStream, true));
+                return createError(AustralisException.Code.CONFLICT, segment, stream, "the stream is paused");
+            }
+            extendsPrefix |= stream.getCoverage().getFrontier() == gap.from();
+        }
+        if (segment.rowCount() > 0
+                && member.getDiskSpace() != DiskSpace.AMPLE
+                && (member.getDiskSpace() == DiskSpace.FULL || !extendsPrefix)) {
+            return new AustralisException(AustralisException.Code.UNAVAILABLE, "the disk of the primary is full");
+        }
+        return null;
+    }
+
+    private @Nullable AustralisException compareOverlap(SegmentRows source, StreamSpan overlap) {
+        PartitionStore store = member.getStore();
+        LogEntry.Segment segment = source.segment();
+        List<StreamProgress> streams = overlap.streams().stream()
+                .mapToObj(store.getLogged()::getStream)
+                .toList();
+        // Outside these times neither side has rows, so a long empty overlap costs no reading.
+        boolean hasRows = segment.mayHaveRowsIn(overlap.from(), overlap.to());
+        long firstRowTime = hasRows ? segment.firstRowTime() : Timestamps.END;
+        long rowsEnd = hasRows ? segment.rowsEnd() : Timestamps.BEGINNING;
+        for (StreamProgress stream : streams) {
+            if (stream.getFirstRowTime() < overlap.to() && stream.getRowsEnd() > overlap.from()) {
+                firstRowTime = Math.min(firstRowTime, stream.getFirstRowTime());
+                rowsEnd = Math.max(rowsEnd, stream.getRowsEnd());
+            }
+        }
+        StreamSpan part = new StreamSpan(
+                overlap.streams(), Math.max(overlap.from(), firstRowTime), Math.min(overlap.to(), rowsEnd));
+        if (part.from() >= part.to()) {
+            return null;
+        }
+        long retainedFrom = store.getLog().getRetainedFrom();
+        Optional<Boolean> isTrimmedPartEqual = compareTrimmedPart(
+                source, streams, new StreamSpan(part.streams(), part.from(), Math.min(part.to(), retainedFrom)));
+        part = new StreamSpan(part.streams(), Math.max(part.from(), retainedFrom), part.to());
+        if (!isTrimmedPartEqual.orElse(true) || (part.from() < part.to() && !store.hasEqualRows(part, source))) {
+            return createError(
+                    AustralisException.Code.CONFLICT,
+                    segment,
+                    streams.getFirst(),
+                    describeConflict(streams.getFirst(), overlap));
+        }
+        return isTrimmedPartEqual.isPresent()
+                ? null
+                : createError(
+                        member.isHistoryComplete()
+                                ? AustralisException.Code.TRIMMED
+                                : AustralisException.Code.UNAVAILABLE,
+                        segment,
+                        streams.getFirst(),
+                        "its span is committed, so continue at its end; but its rows before "
+                                + Timestamps.format(retainedFrom)
+                                + " could not be compared with the committed ones, which are no longer retained");
+    }
+
+    /** Returns whether the rows of a part before the retained ones are equal, or empty if that is unknown. */
+    private Optional<Boolean> compareTrimmedPart(SegmentRows source, List<StreamProgress> streams, StreamSpan part) {
+        if (part.from() >= part.to()
+                || (!source.segment().mayHaveRowsIn(part.from(), part.to())
+                        && streams.stream()
+                                .allMatch(stream -> stream.getAbandonedSpans().contains(part.from(), part.to())))) {
+            return Optional.of(true);
+        }
+        return member.getStore().compareTrimmedRows(part, source);
+    }
+
+    private static String describeConflict(StreamProgress stream, StreamSpan overlap) {
+        List<Span> abandonedSpans = stream.getAbandonedSpans().intersect(overlap.from(), overlap.to());
+        if (!abandonedSpans.isEmpty()) {
+            return "the span " + abandonedSpans.getFirst() + " was abandoned when the stream was paused or closed";
+        }
+        String cause = "other rows are already committed for " + new Span(overlap.from(), overlap.to());
+        return switch (stream.getState()) {
+            case ACTIVE -> cause;
+            case PAUSED -> cause + ", and the stream is paused";
+            case CLOSED -> cause + ", and the stream is closed";
+        };
+    }
+
+    private static AustralisException createError(
+            AustralisException.Code code, LogEntry.Segment segment, StreamProgress stream, String cause) {
+        return new AustralisException(
+                code,
+                "segment " + new Span(segment.from(), segment.to()) + " of stream '"
+                        + stream.getDefinition().name() + "': " + cause);
+    }
+}

@@ -1,0 +1,418 @@
+package org.australis.ingest.log;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Storage;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file of consecutive entries. Its records are a header, the entries and, once it is sealed, an index of the entries,
+ * a summary and a fixed-size trailer with the positions of those two. The index is in memory only while it is loaded.
+ */
+public final class Chunk {
+    private static final Logger LOG = LoggerFactory.getLogger(Chunk.class);
+    private static final FileFormat FORMAT = FileFormats.INGEST_LOG;
+    /** The first byte of the index record. No entry begins with it. */
+    private static final int INDEX_TAG = 0xFF;
+
+    private static final int TRAILER_BYTES = RecordFile.RECORD_OVERHEAD_BYTES + 1 + 2 * Long.BYTES;
+
+    private final Storage storage;
+    private final String path;
+    private final long firstIndex;
+    private final long priorRowsEnd;
+    private List<LogEntry> entries = new ArrayList<>();
+    private LongArrayList positions = new LongArrayList();
+    private @Nullable RecordFile file;
+    private @Nullable ChunkSummary summary;
+    private @Nullable AustralisException damage;
+    private long indexPosition;
+    /** The position of the next record to verify, or 0 for the first. */
+    private long scrubPosition;
+    /** The size of that record, or 0 if it is unknown. */
+    private int scrubRecordBytes;
+    /** Of the last computation. It is kept while the chunk is sealed. */
+    private long streamSetBytes;
+    /** Built on the first lookup, and kept while the chunk is loaded. */
+    private @Nullable StreamIndex streamIndex;
+    /** The streams with rows. It is set by a lookup in the sealed chunk, and kept when the chunk is unloaded. */
+    private @Nullable BitSet sealedStreams;
+
+    private Chunk(Storage storage, String path, long firstIndex, long priorRowsEnd) {
+        this.storage = storage;
+        this.path = path;
+        this.firstIndex = firstIndex;
+        this.priorRowsEnd = priorRowsEnd;
+    }
+
+    /**
+     * Creates an empty chunk, replacing any file at {@code path}.
+     *
+     * @param priorRowsEnd a time after every row of the entries before {@code firstIndex}
+     */
+    public static Chunk create(Storage storage, String path, long firstIndex, long priorRowsEnd) {
+        storage.delete(path);
+        Chunk chunk = new Chunk(storage, path, firstIndex, priorRowsEnd);
+        WireWriter header = new WireWriter();
+        header.writeVarLong(firstIndex);
+        header.writeLong(priorRowsEnd);
+        chunk.file = RecordFile.open(storage, path, FORMAT);
+        chunk.file.append(header.toByteArray());
+        return chunk;
+    }
+
+    /**
+     * Opens a chunk. A sealed and synced one that ends before {@code scanIndex} is left unloaded. Any other is scanned,
+     * loses its torn end and is left loaded; the caller must sync it.
+     *
+     * @throws AustralisException CORRUPT if the header or a synced record is damaged
+     */
+    static Chunk open(Storage storage, String path, long scanIndex) {
+        RecordFile file = RecordFile.open(storage, path, FORMAT);
+        try {
+            WireReader header = new WireReader(file.read(file.getFirstPosition()));
+            Chunk chunk = new Chunk(storage, path, header.readVarLong(), header.readLong());
+            boolean isSynced = !file.hasSyncMarker() || file.getSyncedSize() == file.size();
+            if (isSynced && chunk.readSummary(file) && chunk.getEndIndex() <= scanIndex) {
+                file.close();
+            } else {
+                chunk.scanEntries(file);
+            }
+            return chunk;
+        } catch (AustralisException exception) {
+            file.close();
+            throw exception;
+        }
+    }
+
+    /** Copies the entries before the first damaged record of {@code damagedPath} to a new, unsealed chunk. */
+    static Chunk salvage(Storage storage, String damagedPath, String path) {
+        RecordFile source = RecordFile.open(storage, damagedPath, FORMAT);
+        Chunk chunk = null;
+        try {
+            long position = source.getFirstPosition();
+            byte[] payload = source.read(position);
+            WireReader header = new WireReader(payload);
+            chunk = create(storage, path, header.readVarLong(), header.readLong());
+            while (true) {
+                position += RecordFile.RECORD_OVERHEAD_BYTES + payload.length;
+                payload = source.tryRead(position);
+                if (payload == null || Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
+                    return chunk;
+                }
+                chunk.append(new EncodedEntry(LogEntry.read(new WireReader(payload)), payload));
+            }
+        } catch (UncheckedIOException exception) {
+            if (chunk != null) {
+                chunk.unload();
+            }
+            throw exception;
+        } finally {
+            source.close();
+        }
+    }
+
+    public String getPath() {
+        return path;
+    }
+
+    public long getFirstIndex() {
+        return firstIndex;
+    }
+
+    /** Returns the index after the last entry. */
+    public long getEndIndex() {
+        return firstIndex + (summary == null ? entries.size() : summary.entryCount());
+    }
+
+    long getPriorRowsEnd() {
+        return priorRowsEnd;
+    }
+
+    /** Returns the summary, or null if the chunk is not sealed. */
+    @Nullable
+    ChunkSummary getSummary() {
+        return summary;
+    }
+
+    /** Returns the checksum error that a read has met, or null. */
+    @Nullable
+    AustralisException getDamage() {
+        return damage;
+    }
+
+    boolean isLoaded() {
+        return file != null;
+    }
+
+    /** Returns whether entries should go to a new chunk: this one is large, or the first release has written it. */
+    boolean isFull(long maxBytes) {
+        return !entries.isEmpty() && (getByteCount() >= maxBytes || !load().hasSyncMarker());
+    }
+
+    private long getByteCount() {
+        return load().size();
+    }
+
+    /** Returns the heap size of the stream sets of the loaded entries. */
+    long computeStreamSetBytes() {
+        if (summary == null || streamSetBytes == 0) {
+            streamSetBytes = entries.stream()
+                    .mapToLong(entry -> entry instanceof LogEntry.Segment segment
+                            ? segment.streams().size() / Byte.SIZE
+                            : 0)
+                    .sum();
+        }
+        return streamSetBytes;
+    }
+
+    /** Returns the entries, loading the index if needed. */
+    List<LogEntry> getEntries() {
+        load();
+        return entries;
+    }
+
+    /** Returns false only if no entry has rows of {@code streams}. It does no I/O. */
+    boolean mayHaveRowsOf(BitSet streams) {
+        return sealedStreams == null || sealedStreams.intersects(streams);
+    }
+
+    /** Returns a superset of the offsets of the segments that have rows and one of {@code streams}. */
+    BitSet findOffsets(BitSet streams) {
+        load();
+        if (streamIndex == null) {
+            streamIndex = new StreamIndex();
+        }
+        streamIndex.addEntries(entries);
+        if (summary != null) {
+            sealedStreams = streamIndex.getStreams();
+        }
+        return streamIndex.findOffsets(streams);
+    }
+
+    EncodedEntry readEntry(long index) {
+        RecordFile source = load();
+        int offset = (int) (index - firstIndex);
+        return new EncodedEntry(entries.get(offset), readRecord(source, positions.getLong(offset)));
+    }
+
+    /** See {@link EntryLog#findRange}. */
+    EntryRange findRange(long from, long to, int minBytes) {
+        long entriesEnd = summary == null ? getByteCount() : indexPosition;
+        load();
+        int offset = (int) (from - firstIndex);
+        long start = positions.getLong(offset);
+        long end;
+        do {
+            end = ++offset < positions.size() ? positions.getLong(offset) : entriesEnd;
+        } while (end - start < minBytes && firstIndex + offset < Math.min(to, getEndIndex()));
+        return new EntryRange(from, firstIndex + offset, path, start, (int) (end - start));
+    }
+
+    public void append(EncodedEntry entry) {
+        positions.add(load().append(entry.bytes()));
+        entries.add(entry.entry());
+    }
+
+    /** Appends the index, the summary and the trailer, or throws and appends none of them. */
+    public void seal() {
+        RecordFile target = load();
+        ChunkSummary newSummary = ChunkSummary.compute(entries);
+        WireWriter writer = new WireWriter();
+        writer.writeByte(INDEX_TAG);
+        for (int offset = 0; offset < entries.size(); offset++) {
+            writer.writeVarLong(positions.getLong(offset));
+            entries.get(offset).write(writer);
+        }
+        indexPosition = target.append(writer.array(), writer.size());
+        try {
+            writer.clear();
+            newSummary.write(writer);
+            long summaryPosition = target.append(writer.array(), writer.size());
+            writer.clear();
+            writer.writeByte(INDEX_TAG);
+            writer.writeLong(indexPosition);
+            writer.writeLong(summaryPosition);
+            target.append(writer.array(), writer.size());
+        } catch (UncheckedIOException exception) {
+            target.discardUnsynced(indexPosition);
+            throw exception;
+        }
+        summary = newSummary;
+        streamSetBytes = 0;
+    }
+
+    /** Removes the entries from {@code index} on, and unseals the chunk. Sync it and wait before appending. */
+    void truncate(long index) {
+        RecordFile target = load();
+        int entryCount = (int) (index - firstIndex);
+        if (entryCount < entries.size()) {
+            target.truncate(positions.getLong(entryCount));
+        } else if (summary != null) {
+            target.truncate(indexPosition);
+        }
+        entries.subList(entryCount, entries.size()).clear();
+        positions.size(entryCount);
+        streamIndex = null;
+        sealedStreams = null;
+        summary = null;
+        resetScrub();
+    }
+
+    public void sync(Runnable callback) {
+        load().sync(callback);
+    }
+
+    /** Calls back when loading the index of the sealed chunk will not wait for the disk. */
+    void prefetchIndex(Runnable callback) {
+        if (isLoaded()) {
+            callback.run();
+        } else {
+            storage.prefetch(path, indexPosition, Integer.MAX_VALUE, callback);
+        }
+    }
+
+    /** Calls back when {@link #verifyNextRecords} will not wait for the disk. */
+    void prefetchUnverifiedRecords(int maxBytes, Runnable callback) {
+        storage.prefetch(path, scrubPosition, scrubRecordBytes + maxBytes, callback);
+    }
+
+    /**
+     * Verifies the next record of the sealed chunk and those within {@code maxBytes} after it, without loading the index.
+     *
+     * @return whether the pass has ended, at the end of the file or at an error
+     */
+    boolean verifyNextRecords(int maxBytes) {
+        try {
+            if (damage == null && !verifyRecordsBefore(scrubPosition + scrubRecordBytes + maxBytes)) {
+                return false;
+            }
+        } catch (AustralisException exception) {
+            LOG.error("The scrub has found damage: {}", exception.getMessage());
+            damage = exception;
+        } catch (UncheckedIOException exception) {
+            LOG.error("The scrub cannot read {}: {}", path, exception.getMessage());
+        }
+        resetScrub();
+        return true;
+    }
+
+    /** Closes the file and drops the index. A sealed chunk loads them again on demand. */
+    public void unload() {
+        if (file != null) {
+            file.close();
+            file = null;
+            entries = new ArrayList<>();
+            positions = new LongArrayList();
+            streamIndex = null;
+        }
+    }
+
+    /** Returns whether the end of the file has been reached. */
+    private boolean verifyRecordsBefore(long limit) {
+        RecordFile source = RecordFile.open(storage, path, FORMAT);
+        try {
+            scrubPosition = Math.max(scrubPosition, source.getFirstPosition());
+            while (scrubPosition < source.size() && scrubPosition + RecordFile.RECORD_OVERHEAD_BYTES <= limit) {
+                scrubRecordBytes = source.readRecordSize(scrubPosition);
+                if (scrubPosition + scrubRecordBytes > limit) {
+                    return false;
+                }
+                scrubPosition += RecordFile.RECORD_OVERHEAD_BYTES + source.read(scrubPosition).length;
+                scrubRecordBytes = 0;
+            }
+            return scrubPosition >= source.size();
+        } finally {
+            source.close();
+        }
+    }
+
+    private void resetScrub() {
+        scrubPosition = 0;
+        scrubRecordBytes = 0;
+    }
+
+    private RecordFile load() {
+        if (file != null) {
+            return file;
+        }
+        if (summary == null) {
+            throw new IllegalStateException(path + " is closed");
+        }
+        try {
+            RecordFile source = RecordFile.open(storage, path, FORMAT);
+            file = source;
+            WireReader reader = new WireReader(readRecord(source, indexPosition));
+            reader.readByte();
+            while (reader.remaining() > 0) {
+                positions.add(reader.readVarLong());
+                entries.add(LogEntry.read(reader));
+            }
+            return source;
+        } catch (AustralisException exception) {
+            damage = exception;
+            unload();
+            throw exception;
+        } catch (UncheckedIOException exception) {
+            unload();
+            throw exception;
+        }
+    }
+
+    private byte[] readRecord(RecordFile source, long position) {
+        try {
+            return source.read(position);
+        } catch (AustralisException exception) {
+            damage = exception;
+            throw exception;
+        }
+    }
+
+    private boolean readSummary(RecordFile source) {
+        if (source.size() < source.getFirstPosition() + TRAILER_BYTES) {
+            return false;
+        }
+        try {
+            WireReader trailer = new WireReader(source.read(source.size() - TRAILER_BYTES));
+            if (trailer.readByte() == INDEX_TAG) {
+                indexPosition = trailer.readLong();
+                summary = ChunkSummary.read(new WireReader(source.read(trailer.readLong())));
+            }
+        } catch (AustralisException exception) {
+            // The chunk was not sealed, or its trailer is torn.
+            return false;
+        }
+        return summary != null;
+    }
+
+    private void scanEntries(RecordFile source) {
+        indexPosition = 0;
+        summary = null;
+        source.recover((position, payload) -> {
+            if (position == source.getFirstPosition() || indexPosition > 0) {
+                return;
+            }
+            if (Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
+                indexPosition = position;
+            } else {
+                entries.add(LogEntry.read(new WireReader(payload)));
+                positions.add(position);
+            }
+        });
+        if (indexPosition > 0 && !readSummary(source)) {
+            source.discardUnsynced(indexPosition);
+        }
+        file = source;
+    }
+}

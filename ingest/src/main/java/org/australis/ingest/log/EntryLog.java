@@ -1,0 +1,503 @@
+package org.australis.ingest.log;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Storage;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.storage.SyncedRange;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Entries by index, in chunk files. The entries from {@link #getContiguousStart} on have no gap. Older ones may be
+ * missing, because they are trimmed or because the member joined later. Memory holds one summary per chunk and the
+ * indexes of a few chunks.
+ *
+ * <p>A {@link SyncedRange} names the chunk of the last synced entry. Neither trimming nor truncation removes that chunk's
+ * entries before the range has moved, so a recovered log that ends before it has lost a file.
+ */
+public final class EntryLog {
+
+    private static final int MAX_CHUNK_ENTRY_COUNT = 4096;
+
+    /** Receives segments. */
+    public interface SegmentVisitor {
+        /** Returns whether to continue. */
+        boolean visit(long index, LogEntry.Segment segment);
+    }
+
+    private final Storage storage;
+    private final ChunkDirectory directory;
+    private final long maxChunkBytes;
+    private final GroupSync groupSync;
+    private final @Nullable SyncedRange syncedRange;
+    private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
+    private final LoadedChunks loadedChunks = new LoadedChunks();
+    private Chunk activeChunk;
+    private Chunk contiguousChunk;
+    private long nextScrubIndex;
+    private boolean scrubbing;
+
+    /**
+     * Opens or creates a log. Call {@link #sync} and wait for it before appending.
+     *
+     * @param checkpointIndex the log continues after this index if its files end earlier; entries after a later gap are
+     *     erased
+     * @param checkpointRowsEnd a time after every row up to {@code checkpointIndex}
+     * @param rangeDirectory the directory of the synced range, or null if the log is deleted at each start
+     */
+    public EntryLog(
+            Environment environment,
+            String path,
+            long maxChunkBytes,
+            long checkpointIndex,
+            long checkpointRowsEnd,
+            @Nullable String rangeDirectory) {
+        this.storage = environment.storage();
+        this.directory = new ChunkDirectory(storage, path);
+        this.maxChunkBytes = maxChunkBytes;
+        groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk, this::raiseSyncedRange);
+        long nextIndex = checkpointIndex + 1;
+        for (Chunk chunk : directory.openChunks(checkpointIndex)) {
+            if (chunk.getFirstIndex() > nextIndex || chunk.getEndIndex() == chunk.getFirstIndex()) {
+                directory.eraseChunk(chunk, groupSync.trackSync());
+            } else {
+                addRecoveredChunk(chunk);
+                nextIndex = Math.max(nextIndex, chunk.getEndIndex());
+            }
+        }
+        syncedRange = rangeDirectory == null
+                ? null
+                : directory.openSyncedRange(rangeDirectory, chunks.isEmpty() ? 0 : chunks.lastKey());
+        Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
+        if (lastChunk != null && lastChunk.getEndIndex() == nextIndex) {
+            activeChunk = lastChunk;
+        } else {
+            if (lastChunk != null) {
+                sealChunk(lastChunk);
+            }
+            activeChunk = createChunk(nextIndex, checkpointRowsEnd);
+        }
+        contiguousChunk = activeChunk;
+        updateBounds();
+    }
+
+    public long getLastIndex() {
+        return activeChunk.getEndIndex() - 1;
+    }
+
+    public long getSyncedIndex() {
+        return groupSync.getSyncedIndex();
+    }
+
+    public long getContiguousStart() {
+        return contiguousChunk.getFirstIndex();
+    }
+
+    /** Returns a time after every row of the entries before {@link #getContiguousStart}. */
+    public long getRetainedFrom() {
+        return contiguousChunk.getPriorRowsEnd();
+    }
+
+    /** Returns the first index of the gap that ends at {@link #getContiguousStart}. */
+    public long getGapStart() {
+        Map.Entry<Long, Chunk> previous = chunks.lowerEntry(getContiguousStart());
+        return previous == null ? 1 : previous.getValue().getEndIndex();
+    }
+
+    /** Returns the first index of the chunk that holds {@code index}, or 0 if there is none. */
+    public long findChunkStart(long index) {
+        Map.Entry<Long, Chunk> entry = chunks.floorEntry(index);
+        return entry != null && index < entry.getValue().getEndIndex() ? entry.getKey() : 0;
+    }
+
+    /** Returns a time after every row of the entries before {@code index}, which the log must hold. */
+    public long computePriorRowsEnd(long index) {
+        Chunk chunk = loadChunk(index);
+        List<LogEntry> priorEntries = chunk.getEntries().subList(0, (int) (index - chunk.getFirstIndex()));
+        return Math.max(
+                chunk.getPriorRowsEnd(), ChunkSummary.compute(priorEntries).getRowsEnd());
+    }
+
+    public LogEntry getEntry(long index) {
+        Chunk chunk = loadChunk(index);
+        return chunk.getEntries().get((int) (index - chunk.getFirstIndex()));
+    }
+
+    public EncodedEntry readEntry(long index) {
+        return loadChunk(index).readEntry(index);
+    }
+
+    /** Returns the first entries of {@code [from, to)} that take {@code minBytes}, or fewer if their chunk ends before. */
+    public EntryRange findRange(long from, long to, int minBytes) {
+        return loadChunk(from).findRange(from, to, minBytes);
+    }
+
+    /** Returns whether the entries from {@code index} on take at least {@code minBytes}. */
+    public boolean hasBytesFrom(long index, int minBytes) {
+        int remainingBytes = minBytes;
+        for (long from = index; from <= getLastIndex() && remainingBytes > 0; ) {
+            EntryRange range = findRange(from, getLastIndex() + 1, remainingBytes);
+            remainingBytes -= range.byteCount();
+            from = range.endIndex();
+        }
+        return remainingBytes <= 0;
+    }
+
+    /** Appends an entry, or throws and appends nothing. */
+    public void append(EncodedEntry entry) {
+        if (activeChunk.getSummary() != null
+                || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
+                || activeChunk.isFull(maxChunkBytes)) {
+            ChunkSummary summary = sealChunk(activeChunk);
+            activeChunk = createChunk(
+                    activeChunk.getEndIndex(), Math.max(activeChunk.getPriorRowsEnd(), summary.getRowsEnd()));
+        }
+        activeChunk.append(entry);
+        groupSync.setWrittenIndex(getLastIndex());
+    }
+
+    /** Reads the entries of {@code range} once they are in memory. Fails with UNAVAILABLE if the log lacks them by then. */
+    public CompletableFuture<List<EncodedEntry>> readEntries(EntryRange range) {
+        CompletableFuture<EntryRange> prefetched = new CompletableFuture<>();
+        CompletableFuture<List<EncodedEntry>> entries = prefetched.thenApply(this::readPrefetchedEntries);
+        storage.prefetch(range.path(), range.position(), range.byteCount(), () -> prefetched.complete(range));
+        return entries;
+    }
+
+    /** Calls back when all earlier changes are durable. A callback that is already waiting runs once. */
+    public void sync(Runnable callback) {
+        groupSync.request(callback);
+    }
+
+    /** Removes the entries after {@code index}. Call {@link #sync} and wait for it before appending. */
+    public void truncateAfter(long index) {
+        if (syncedRange != null && index < syncedRange.getLast()) {
+            long chunkStart = findChunkStart(index);
+            syncedRange.update(chunkStart, chunkStart, groupSync.trackSync());
+        }
+        while (activeChunk.getFirstIndex() > index + 1) {
+            eraseActiveChunk();
+            activeChunk = chunks.lastEntry().getValue();
+        }
+        loadedChunks.remove(activeChunk);
+        activeChunk.truncate(index + 1);
+        updateBounds();
+    }
+
+    /** Leaves a gap up to and including {@code index}, all of whose rows are before {@code rowsEnd}. */
+    public void skipTo(long index, long rowsEnd) {
+        Chunk nextChunk = Chunk.create(storage, directory.getChunkPath(index + 1), index + 1, rowsEnd);
+        if (activeChunk.getEntries().isEmpty()) {
+            eraseActiveChunk();
+        } else {
+            sealChunk(activeChunk);
+        }
+        chunks.put(index + 1, nextChunk);
+        activeChunk = nextChunk;
+        updateBounds();
+    }
+
+    /** Moves a sealed, synced and unloaded chunk of another path into a gap, and calls back when that is done. */
+    public void adoptChunk(Chunk source, Runnable callback) {
+        String path = directory.getChunkPath(source.getFirstIndex());
+        storage.rename(source.getPath(), path, callback);
+        chunks.put(source.getFirstIndex(), Chunk.open(storage, path, Long.MAX_VALUE));
+        updateBounds();
+    }
+
+    /**
+     * Verifies about {@code maxBytes} of one sealed chunk once they are in memory. Successive calls cycle through all
+     * sealed chunks. A call does nothing while the previous one waits for the disk.
+     */
+    public void scrubNextRecords(int maxBytes) {
+        if (scrubbing) {
+            return;
+        }
+        Chunk chunk = Objects.requireNonNullElse(chunks.ceilingEntry(nextScrubIndex), chunks.lastEntry())
+                .getValue();
+        if (chunk.equals(activeChunk)) {
+            nextScrubIndex = 0;
+            return;
+        }
+        scrubbing = true;
+        chunk.prefetchUnverifiedRecords(maxBytes, () -> {
+            scrubbing = false;
+            if (holdsSealedChunk(chunk)) {
+                nextScrubIndex = chunk.verifyNextRecords(maxBytes) ? chunk.getEndIndex() : chunk.getFirstIndex();
+            }
+        });
+    }
+
+    /** Turns each chunk up to {@code maxIndex} in which a read has found damage into a gap, so that it is copied again. */
+    public void removeDamagedChunks(long maxIndex) {
+        for (Chunk chunk :
+                List.copyOf(chunks.headMap(activeChunk.getFirstIndex(), false).values())) {
+            AustralisException damage = chunk.getDamage();
+            if (damage != null && chunk.getEndIndex() <= maxIndex + 1) {
+                chunks.remove(chunk.getFirstIndex());
+                loadedChunks.remove(chunk);
+                chunk.unload();
+                RecordFile.quarantineFile(storage, chunk.getPath(), damage);
+                updateBounds();
+            }
+        }
+    }
+
+    /** Returns whether a read has found damage in a chunk that {@link #removeDamagedChunks} keeps for {@code maxIndex}. */
+    public boolean hasDamagedTail(long maxIndex) {
+        long firstIndex =
+                Math.min(activeChunk.getFirstIndex(), Objects.requireNonNullElse(chunks.floorKey(maxIndex + 1), 0L));
+        return chunks.tailMap(firstIndex).values().stream().anyMatch(chunk -> chunk.getDamage() != null);
+    }
+
+    /** Returns the end of the rows of the oldest chunks that lie wholly before {@code time}, or {@code BEGINNING}. */
+    public long findTrimmableEnd(long time) {
+        long end = Timestamps.BEGINNING;
+        for (Chunk chunk : chunks.headMap(chunks.lastKey()).values()) {
+            long rowsEnd = Objects.requireNonNull(chunk.getSummary()).getRowsEnd();
+            if (rowsEnd > time) {
+                break;
+            }
+            end = Math.max(end, rowsEnd);
+        }
+        return end;
+    }
+
+    /** Returns the first index that {@link #trim} keeps. */
+    public long findTrimEndIndex(long maxIndex, long time) {
+        for (Chunk chunk : chunks.headMap(chunks.lastKey()).values()) {
+            if (chunk.getEndIndex() > maxIndex + 1
+                    || (syncedRange != null && chunk.getFirstIndex() >= syncedRange.getLast())
+                    || Objects.requireNonNull(chunk.getSummary()).getRowsEnd() > time) {
+                return chunk.getFirstIndex();
+            }
+        }
+        return chunks.lastKey();
+    }
+
+    /** Loads the indexes of the last few chunks before {@code endIndex}, without waiting for the disk. */
+    public CompletableFuture<Void> prefetchIndexesBefore(long endIndex) {
+        return loadedChunks.prefetchIndexes(
+                chunks.headMap(endIndex, false).descendingMap().values().stream(), this::holdsSealedChunk);
+    }
+
+    /** Loads the indexes of the first few chunks with rows in {@code [from, to)}, without waiting for the disk. */
+    public CompletableFuture<Void> prefetchIndexes(long from, long to) {
+        return loadedChunks.prefetchIndexes(
+                listChunksFrom(from).reversed().stream()
+                        .filter(chunk ->
+                                chunk.getSummary() != null && chunk.getSummary().mayHaveRowsIn(from, to)),
+                this::holdsSealedChunk);
+    }
+
+    /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */
+    public void trim(long maxIndex, long time) {
+        long endIndex = findTrimEndIndex(maxIndex, time);
+        while (chunks.firstKey() < endIndex) {
+            Chunk chunk = chunks.pollFirstEntry().getValue();
+            loadedChunks.remove(chunk);
+            directory.deleteChunk(chunk);
+            if (chunk.equals(contiguousChunk)) {
+                contiguousChunk = chunks.firstEntry().getValue();
+            }
+        }
+    }
+
+    /**
+     * Visits the segments from {@code minIndex} on that may have rows in {@code [from, to)}, newest first. The visitor may
+     * read entries.
+     */
+    public void visitSegments(long minIndex, long from, long to, SegmentVisitor visitor) {
+        visitSegments(minIndex, from, to, null, visitor);
+    }
+
+    /** Like the other overload, but may skip the segments that have none of {@code streams}, unless that is null. */
+    public void visitSegments(long minIndex, long from, long to, @Nullable BitSet streams, SegmentVisitor visitor) {
+        for (Chunk chunk : chunks.descendingMap().values()) {
+            ChunkSummary summary = chunk.getSummary();
+            if ((summary == null || summary.mayHaveRowsIn(from, to))
+                    && (streams == null || chunk.mayHaveRowsOf(streams))) {
+                List<LogEntry> entries = loadChunk(chunk.getFirstIndex()).getEntries();
+                int minOffset = (int) Math.max(0, minIndex - chunk.getFirstIndex());
+                IntUnaryOperator findPrevious =
+                        streams == null ? IntUnaryOperator.identity() : chunk.findOffsets(streams)::previousSetBit;
+                for (int offset = findPrevious.applyAsInt(entries.size() - 1);
+                        offset >= minOffset;
+                        offset = findPrevious.applyAsInt(offset - 1)) {
+                    if (entries.get(offset) instanceof LogEntry.Segment segment
+                            && segment.mayHaveRowsIn(from, to)
+                            && !visitor.visit(chunk.getFirstIndex() + offset, segment)) {
+                        return;
+                    }
+                }
+            }
+            if (chunk.getPriorRowsEnd() <= from || chunk.getFirstIndex() <= minIndex) {
+                return;
+            }
+        }
+    }
+
+    /** Returns a time by which {@code rowCount} rows at or after {@code from} have passed, or END, without any I/O. */
+    public long findRowCountBound(long from, long rowCount) {
+        List<ChunkSummary> summaries = new ArrayList<>();
+        for (Chunk chunk : listChunksFrom(from)) {
+            ChunkSummary summary = chunk.getSummary();
+            if (summary != null
+                    && summary.rowCount() > 0
+                    && summary.rowSpans().getFirst().from() >= from) {
+                summaries.add(summary);
+            }
+        }
+        long passedCount = 0;
+        long bound = from;
+        for (ChunkSummary summary : summaries.reversed()) {
+            passedCount += summary.rowCount();
+            bound = Math.max(bound, summary.getRowsEnd());
+            if (passedCount > rowCount) {
+                return bound;
+            }
+        }
+        return Timestamps.END;
+    }
+
+    /** Closes the files. No further callback runs. */
+    public void close() {
+        groupSync.close();
+        chunks.values().forEach(Chunk::unload);
+    }
+
+    private List<EncodedEntry> readPrefetchedEntries(EntryRange range) {
+        if (groupSync.isClosed()
+                || findChunkStart(range.firstIndex()) == 0
+                || findChunkStart(range.endIndex() - 1) == 0) {
+            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the log no longer has " + range);
+        }
+        return LongStream.range(range.firstIndex(), range.endIndex())
+                .mapToObj(this::readEntry)
+                .toList();
+    }
+
+    /** Returns the chunks that may have rows at or after {@code time}, newest first. */
+    private List<Chunk> listChunksFrom(long time) {
+        List<Chunk> result = new ArrayList<>();
+        for (Chunk chunk : chunks.descendingMap().values()) {
+            result.add(chunk);
+            if (chunk.getPriorRowsEnd() <= time) {
+                break;
+            }
+        }
+        return result;
+    }
+
+    /** A chunk may have been trimmed, truncated or closed during a prefetch. */
+    private boolean holdsSealedChunk(Chunk chunk) {
+        return !groupSync.isClosed() && chunk.equals(chunks.get(chunk.getFirstIndex())) && chunk.getSummary() != null;
+    }
+
+    private void addRecoveredChunk(Chunk chunk) {
+        // Only a trimmed chunk that a power loss brought back can overlap its successor.
+        while (!chunks.isEmpty() && chunks.lastEntry().getValue().getEndIndex() > chunk.getFirstIndex()) {
+            Chunk overlapping = chunks.pollLastEntry().getValue();
+            loadedChunks.remove(overlapping);
+            directory.deleteChunk(overlapping);
+        }
+        if (!chunks.isEmpty()) {
+            sealChunk(chunks.lastEntry().getValue());
+        }
+        chunks.put(chunk.getFirstIndex(), chunk);
+        if (chunk.getSummary() != null && chunk.isLoaded()) {
+            // The process may have died before the sync that followed the sealing.
+            loadChunk(chunk.getFirstIndex()).sync(groupSync.trackSync());
+        }
+    }
+
+    private Chunk createChunk(long firstIndex, long priorRowsEnd) {
+        Chunk chunk = Chunk.create(storage, directory.getChunkPath(firstIndex), firstIndex, priorRowsEnd);
+        chunks.put(firstIndex, chunk);
+        return chunk;
+    }
+
+    private ChunkSummary sealChunk(Chunk chunk) {
+        if (chunk.getSummary() == null) {
+            chunk.seal();
+            chunk.sync(groupSync.trackSync());
+            loadChunk(chunk.getFirstIndex());
+        }
+        return Objects.requireNonNull(chunk.getSummary());
+    }
+
+    private void eraseActiveChunk() {
+        Chunk chunk = activeChunk;
+        chunks.remove(chunk.getFirstIndex());
+        loadedChunks.remove(chunk);
+        chunk.unload();
+        Runnable callback = groupSync.trackSync();
+        runWhenRangeIsDurable(() -> {
+            if (chunks.containsKey(chunk.getFirstIndex())) {
+                // A new chunk has replaced the file.
+                callback.run();
+            } else {
+                directory.eraseChunk(chunk, callback);
+            }
+        });
+    }
+
+    private void runWhenRangeIsDurable(Runnable action) {
+        if (syncedRange == null) {
+            action.run();
+            return;
+        }
+        syncedRange.runWhenDurable(() -> {
+            if (!groupSync.isClosed()) {
+                action.run();
+            }
+        });
+    }
+
+    private void raiseSyncedRange(long syncedIndex) {
+        long chunkStart = findChunkStart(syncedIndex);
+        if (syncedRange != null && chunkStart > syncedRange.getLast()) {
+            syncedRange.update(chunkStart, chunkStart, groupSync.trackSync());
+        }
+    }
+
+    /** Returns the chunk that holds {@code index}, and marks it as the most recently used. */
+    private Chunk loadChunk(long index) {
+        Chunk chunk = Objects.requireNonNull(chunks.floorEntry(index), "the log lacks the index")
+                .getValue();
+        if (chunk.getSummary() != null) {
+            loadedChunks.recordUse(chunk);
+        }
+        return chunk;
+    }
+
+    private void syncActiveChunk() {
+        Runnable callback = groupSync.trackSync();
+        // The sync completes a truncation.
+        runWhenRangeIsDurable(() -> loadChunk(activeChunk.getFirstIndex()).sync(callback));
+    }
+
+    private void updateBounds() {
+        groupSync.setWrittenIndex(getLastIndex());
+        contiguousChunk = activeChunk;
+        for (Chunk chunk : chunks.headMap(activeChunk.getFirstIndex(), false)
+                .descendingMap()
+                .values()) {
+            if (chunk.getEndIndex() != contiguousChunk.getFirstIndex()) {
+                return;
+            }
+            contiguousChunk = chunk;
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package org.australis.ingest.log;
+
+import java.util.List;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Storage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The damaged files of a copy that may have held acknowledged entries. They are named {@code *.unrepaired} until the
+ * copy is known to be complete again. One atomic rename both takes a file out of use and records that it is missing.
+ */
+public final class UnrepairedFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(UnrepairedFiles.class);
+    private static final String SUFFIX = ".unrepaired";
+
+    private final Storage storage;
+    private List<String> paths;
+
+    /** Finds the files below {@code directory}. */
+    public UnrepairedFiles(Storage storage, String directory) {
+        this.storage = storage;
+        paths = storage.listFiles(directory).stream()
+                .filter(path -> path.endsWith(SUFFIX))
+                .toList();
+        if (!paths.isEmpty()) {
+            LOG.error(
+                    "The copy in {} may have lost acknowledged rows with {}. It waits for an intact member; if there is"
+                            + " none, accept the loss with ALTER TABLE ... FORCE RECOVERY",
+                    directory,
+                    paths);
+        }
+    }
+
+    /** Renames a damaged file and returns its new path. */
+    public static String addFile(Storage storage, String path, AustralisException cause) {
+        LOG.error("Renaming {} to {}{}: {}", path, path, SUFFIX, cause.getMessage());
+        storage.rename(path, path + SUFFIX, () -> {});
+        return path + SUFFIX;
+    }
+
+    public boolean isEmpty() {
+        return paths.isEmpty();
+    }
+
+    /** Renames the files to {@code *.damaged}. */
+    public void markRepaired() {
+        for (String path : paths) {
+            storage.rename(path, path.substring(0, path.length() - SUFFIX.length()) + ".damaged", () -> {});
+        }
+        paths = List.of();
+    }
+}

@@ -1,0 +1,2 @@
+/** The replicated ingest log. */
+package org.australis.ingest;

@@ -1,0 +1,72 @@
+package org.australis.ingest.replication;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Storage;
+
+/** Tests the disk of a node before it joins a replica set, by syncing an empty file. At most one sync is pending. */
+public final class DiskProbe {
+    private static final String PATH = "ingest-disk-probe";
+
+    private final Environment environment;
+    private final MemberTimeouts timeouts;
+    private final List<CompletableFuture<Boolean>> waiters = new ArrayList<>();
+    private boolean syncing;
+    private long syncStartNanos;
+    private long lastSyncNanos;
+
+    public DiskProbe(Environment environment) {
+        this.environment = environment;
+        timeouts = new MemberTimeouts(environment.timeouts());
+    }
+
+    /**
+     * Completes with whether the disk works: the sync ends within the timeout, or the previous one was about as slow. So
+     * a slow disk passes from its second test on, and a hung one does not.
+     */
+    public CompletableFuture<Boolean> testDisk() {
+        if (!syncing) {
+            try {
+                startSync();
+            } catch (UncheckedIOException exception) {
+                return CompletableFuture.completedFuture(false);
+            }
+        }
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        waiters.removeIf(CompletableFuture::isDone);
+        waiters.add(result);
+        // The other half of the probe's timeout is for the network.
+        environment.scheduler().schedule(timeouts.getProbeNanos() / 2, () -> {
+            result.complete(
+                    getPendingNanos() <= SyncMonitor.LAG_FACTOR * Math.min(lastSyncNanos, timeouts.getStallNanos()));
+        });
+        return result;
+    }
+
+    private void startSync() {
+        Storage.File file = environment.storage().open(PATH);
+        try {
+            file.sync(this::finishSync);
+            syncing = true;
+            syncStartNanos = environment.clock().monotonicNanos();
+        } finally {
+            file.close();
+        }
+    }
+
+    private void finishSync() {
+        lastSyncNanos = getPendingNanos();
+        syncing = false;
+        environment.storage().delete(PATH);
+        List<CompletableFuture<Boolean>> results = List.copyOf(waiters);
+        waiters.clear();
+        results.forEach(result -> result.complete(true));
+    }
+
+    private long getPendingNanos() {
+        return environment.clock().monotonicNanos() - syncStartNanos;
+    }
+}

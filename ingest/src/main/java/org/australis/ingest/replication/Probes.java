@@ -1,0 +1,82 @@
+package org.australis.ingest.replication;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.io.Futures;
+import org.australis.protocol.RpcMethod;
+import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.Term;
+import org.australis.transport.rpc.Rpc;
+import org.jspecify.annotations.Nullable;
+
+/** Asks nodes for the state of their copies of a partition. */
+public final class Probes {
+    public static final RpcMethod<Request, Status> PROBE = new RpcMethod<>("ingest_probe", Request.class, Status.class);
+
+    private Probes() {}
+
+    /**
+     * A request.
+     *
+     * @param entry the caller's entry, or null before the partition exists
+     * @param promise if not {@link Term#NONE}, the node seals its copy: it durably refuses earlier terms
+     * @param testDisk whether a node that is no member runs its {@link DiskProbe} before it answers
+     */
+    public record Request(PartitionId id, @Nullable PartitionEntry entry, Term promise, boolean testDisk) {}
+
+    /**
+     * A response.
+     *
+     * @param trusted whether the node's log is known to hold every entry for which it has counted
+     * @param eligible false while the node may have forgotten a later epoch
+     * @param damaged whether the node has found damage in synced entries, and has not been repaired since
+     * @param hasPrimary whether the node is the primary or hears from one
+     * @param hasDemand whether sources or an operator are waiting at the node
+     * @param diskStalled whether the syncs of a member have stopped while another's advance, or the disk test has failed
+     */
+    public record Status(
+            @Nullable PartitionEntry entry,
+            LogPosition lastPosition,
+            Term promisedTerm,
+            boolean trusted,
+            boolean eligible,
+            boolean damaged,
+            boolean hasPrimary,
+            boolean hasDemand,
+            boolean diskFull,
+            boolean diskStalled) {
+        public static Status createWithoutCopy(@Nullable PartitionEntry entry, boolean diskFull) {
+            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false, false, diskFull, false);
+        }
+
+        public Status withDiskStalled(boolean stalled) {
+            return new Status(
+                    entry,
+                    lastPosition,
+                    promisedTerm,
+                    trusted,
+                    eligible,
+                    damaged,
+                    hasPrimary,
+                    hasDemand,
+                    diskFull,
+                    stalled);
+        }
+    }
+
+    /** Returns the statuses of the nodes that answer within the timeout. The future does not fail. */
+    public static CompletableFuture<Map<String, Status>> probeNodes(
+            Rpc rpc, Collection<String> nodes, Request request, long timeoutNanos) {
+        Map<String, Status> statuses = new TreeMap<>();
+        return Futures.collectAll(nodes.stream()
+                        .distinct()
+                        .map(node -> rpc.call(node, PROBE, request, timeoutNanos)
+                                .handle((status, error) -> error == null && statuses.put(node, status) == null))
+                        .toList())
+                .thenApply(_ -> statuses);
+    }
+}

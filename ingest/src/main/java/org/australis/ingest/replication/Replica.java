@@ -1,0 +1,299 @@
+package org.australis.ingest.replication;
+
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.batch.Batch;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.storage.SnapshotFile;
+import org.australis.core.wire.Json;
+import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.store.DiskSpace;
+import org.australis.ingest.store.PartitionStore;
+import org.australis.protocol.source.LogPosition;
+import org.australis.protocol.source.Term;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.Session;
+import org.jspecify.annotations.Nullable;
+
+/** The state that the roles of one copy share, and the durable part of it. */
+final class Replica {
+    private static final FileFormat FORMAT = FileFormats.INGEST_MEMBERSHIP;
+
+    /**
+     * The content of the membership file.
+     *
+     * @param confirmationNeeded the copy has lost committed entries, so it may also have lost a seal
+     */
+    record Membership(PartitionEntry entry, Term promisedTerm, boolean confirmationNeeded) {}
+
+    /** What the roles ask of their owner. */
+    interface Owner {
+        /** A peer or the catalog has reported an entry, which may be old. */
+        void learnEntry(PartitionEntry entry);
+
+        /** Ends the current role if {@code term} is later than the promised one. The promise is not yet durable. */
+        void promiseTerm(Term term);
+
+        /** Becomes the primary in a new term, if this copy is trusted or {@code promisedTerm} was sealed for it. */
+        void startTerm(Term promisedTerm);
+
+        void commit(long index);
+    }
+
+    final Endpoint endpoint;
+    final Catalog catalog;
+    final RegionTopology topology;
+    final PartitionStore store;
+    final Owner owner;
+    /** Distinguishes this process from earlier ones, whose acknowledgements may have been lost with a disk. */
+    final long incarnation;
+
+    final MemberTimeouts timeouts;
+    final SyncMonitor syncMonitor;
+
+    private final EpochGuard epochGuard;
+    private final SnapshotFile file;
+    private Membership membership;
+    private DiskSpace diskSpace = DiskSpace.AMPLE;
+    private boolean trusted;
+    private boolean surveyComplete;
+    private boolean logSyncMonitored;
+    private long demandExpiryNanos = Long.MIN_VALUE;
+
+    Replica(
+            Endpoint endpoint,
+            Catalog catalog,
+            RegionTopology topology,
+            EpochGuard epochGuard,
+            PartitionStore store,
+            String directory,
+            PartitionEntry entry,
+            Owner owner) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.topology = topology;
+        this.epochGuard = epochGuard;
+        this.store = store;
+        this.owner = owner;
+        timeouts = new MemberTimeouts(endpoint.timeouts());
+        syncMonitor = new SyncMonitor(timeouts.getStallNanos(), () -> endpoint.monotonicNanos() - getObserverNanos());
+        incarnation = endpoint.environment().random().nextLong();
+        String path = directory + "/membership";
+        file = new SnapshotFile(endpoint.storage(), path, FORMAT, endpoint.scheduler());
+        byte[] stored = PartitionStore.readSnapshot(
+                file, damage -> RecordFile.quarantineFile(endpoint.storage(), path, damage));
+        LogPosition last = store.getLogged().getLastPosition();
+        membership = stored == null
+                ? new Membership(entry, last.term(), last.index() > 0)
+                : Json.decode(stored, Membership.class);
+        setEntry(entry.supersedes(membership.entry()) ? entry : membership.entry());
+    }
+
+    PartitionEntry getEntry() {
+        return membership.entry();
+    }
+
+    void setEntry(PartitionEntry entry) {
+        epochGuard.recordEpoch(entry);
+        membership = new Membership(entry, membership.promisedTerm(), membership.confirmationNeeded());
+    }
+
+    Term getPromisedTerm() {
+        return membership.promisedTerm();
+    }
+
+    void setPromisedTerm(Term term) {
+        membership = new Membership(membership.entry(), term, membership.confirmationNeeded());
+    }
+
+    boolean isConfirmationNeeded() {
+        return membership.confirmationNeeded();
+    }
+
+    /** Returns whether this copy may lead or acknowledge: it cannot have forgotten a later epoch. */
+    boolean isEligible() {
+        return !isConfirmationNeeded() && isEpochConfirmed();
+    }
+
+    /** Returns whether the boot memory, the catalog or all other nodes have confirmed the epoch since the start. */
+    boolean isEpochConfirmed() {
+        return surveyComplete || epochGuard.isLatestKnown(getEntry());
+    }
+
+    void markSurveyComplete() {
+        surveyComplete = true;
+    }
+
+    void setConfirmationNeeded(boolean needed) {
+        membership = new Membership(membership.entry(), membership.promisedTerm(), needed);
+    }
+
+    /** Returns whether this process has counted in a commit or has led, and so has lost nothing since. */
+    boolean isTrusted() {
+        return trusted;
+    }
+
+    void markTrusted() {
+        trusted = true;
+        store.getUnrepairedFiles().markRepaired();
+    }
+
+    /** Records that a source or an operator is waiting for a commit. */
+    void recordDemand() {
+        demandExpiryNanos = endpoint.monotonicNanos() + timeouts.getStallNanos();
+    }
+
+    boolean hasDemand() {
+        return endpoint.monotonicNanos() < demandExpiryNanos;
+    }
+
+    DiskSpace getDiskSpace() {
+        return diskSpace;
+    }
+
+    boolean isDiskFull() {
+        return diskSpace == DiskSpace.FULL;
+    }
+
+    boolean isDiskStalled() {
+        return syncMonitor.getLagNanos(endpoint.monotonicNanos()) >= timeouts.getStallNanos();
+    }
+
+    void measureDiskSpace() {
+        diskSpace = DiskSpace.measure(endpoint.storage());
+    }
+
+    /** Returns the time by which silence is measured. It excludes the delays of this process. */
+    long getObserverNanos() {
+        return endpoint.messenger().getObserverNanos();
+    }
+
+    boolean isMember() {
+        return getEntry().members().contains(endpoint.name());
+    }
+
+    boolean isInHomeRegion(String node) {
+        return endpoint.config().getNode(node).region().equals(getEntry().id().region());
+    }
+
+    /** Returns a term of the current epoch that is later than {@code term} and than the promised one. */
+    Term createTermAfter(Term term) {
+        Term latest = Term.max(term, getPromisedTerm());
+        long epoch = getEntry().epoch();
+        return new Term(
+                epoch,
+                latest.epoch() == epoch ? latest.generation() + 1 : 1,
+                endpoint.environment().random().nextLong());
+    }
+
+    Probes.Status createStatus(boolean hasPrimary) {
+        return new Probes.Status(
+                getEntry(),
+                store.getLogged().getLastPosition(),
+                getPromisedTerm(),
+                trusted,
+                isEligible(),
+                !store.getUnrepairedFiles().isEmpty(),
+                hasPrimary,
+                hasDemand(),
+                isDiskFull(),
+                isDiskStalled());
+    }
+
+    /** Probes nodes, and learns the entries that they report. */
+    CompletableFuture<Map<String, Probes.Status>> probeNodes(Collection<String> nodes, Term promise) {
+        return probeNodes(nodes, promise, timeouts.getProbeNanos());
+    }
+
+    CompletableFuture<Map<String, Probes.Status>> probeNodes(
+            Collection<String> nodes, Term promise, long timeoutNanos) {
+        return sendProbes(nodes, new Probes.Request(getEntry().id(), getEntry(), promise, false), timeoutNanos);
+    }
+
+    /** Like {@link #probeNodes}, but the nodes that are no members also test their disks. */
+    CompletableFuture<Map<String, Probes.Status>> probeCandidates(Collection<String> nodes) {
+        return sendProbes(
+                nodes, new Probes.Request(getEntry().id(), getEntry(), Term.NONE, true), timeouts.getProbeNanos());
+    }
+
+    private CompletableFuture<Map<String, Probes.Status>> sendProbes(
+            Collection<String> nodes, Probes.Request request, long timeoutNanos) {
+        return Probes.probeNodes(endpoint.rpc(), nodes, request, timeoutNanos).thenApply(statuses -> {
+            for (Probes.Status status : statuses.values()) {
+                if (status.entry() != null) {
+                    owner.learnEntry(status.entry());
+                }
+            }
+            return statuses;
+        });
+    }
+
+    /** Returns a transaction that requires the current epoch, or null if the local catalog has another. */
+    @Nullable
+    Transaction createTransaction() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        String name = getEntry().id().toString();
+        if (!getEntry().equals(snapshot.find(PartitionEntry.KIND, name))) {
+            return null;
+        }
+        Transaction transaction = Transaction.create();
+        transaction.requireUnchanged(snapshot, PartitionEntry.KIND, name);
+        return transaction;
+    }
+
+    /** Calls back when the membership, the log and a checkpoint are durable. */
+    void flush(Runnable callback) {
+        syncMonitor.recordSyncStart(endpoint.monotonicNanos());
+        file.write(
+                Json.encode(membership),
+                () -> store.flush(() -> {
+                    syncMonitor.recordSyncEnd(endpoint.monotonicNanos());
+                    callback.run();
+                }));
+    }
+
+    /** Appends an entry to the log. Call {@link #syncLog} afterwards. */
+    void append(EncodedEntry entry, @Nullable Batch decodedRows, long originNanos) {
+        store.append(entry, decodedRows, originNanos);
+        syncMonitor.recordWrite(entry.bytes().length);
+    }
+
+    /** Calls back when the log is durable. A callback that is already waiting runs once. */
+    void syncLog(Runnable callback) {
+        monitorLogSync();
+        store.getLog().sync(callback);
+    }
+
+    private void monitorLogSync() {
+        if (logSyncMonitored) {
+            return;
+        }
+        logSyncMonitored = true;
+        syncMonitor.recordSyncStart(endpoint.monotonicNanos());
+        store.getLog().sync(() -> {
+            logSyncMonitored = false;
+            if (store.getLog().getSyncedIndex() < store.getLog().getLastIndex()) {
+                monitorLogSync();
+            }
+            syncMonitor.recordSyncEnd(endpoint.monotonicNanos());
+        });
+    }
+
+    void close() {
+        file.close();
+        store.close();
+    }
+
+    static long toLocalOrigin(Session session, long originNanos) {
+        return originNanos == PartitionView.NO_ORIGIN ? originNanos : session.toLocalNanos(originNanos);
+    }
+}

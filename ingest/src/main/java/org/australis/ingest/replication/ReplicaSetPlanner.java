@@ -1,0 +1,137 @@
+package org.australis.ingest.replication;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.NodeEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses replica sets: two nodes in the home region and one in the nearest other region, where there are that many. */
+public final class ReplicaSetPlanner {
+    private static final int HOME_MEMBER_COUNT = 2;
+    private static final int HOME_CANDIDATE_COUNT = 5;
+    private static final int NEAR_REGION_COUNT = 2;
+    private static final int NEAR_CANDIDATE_COUNT = 3;
+    private static final long FAR_MARGIN_NANOS = 10 * Timestamps.MILLISECOND;
+
+    private final ClusterConfig config;
+    private final ClusterConfig activeConfig;
+    private final RegionTopology topology;
+    private final Map<String, Integer> loads = new HashMap<>();
+
+    public ReplicaSetPlanner(ClusterConfig config, RegionTopology topology, CatalogSnapshot snapshot) {
+        this.config = config;
+        this.activeConfig = NodeEntry.retainActiveNodes(snapshot, config);
+        this.topology = topology;
+        snapshot.list(PartitionEntry.KIND).forEach(entry -> addLoad(entry.members()));
+    }
+
+    /** Chooses the first set of a partition among {@code availableNodes}, or throws UNAVAILABLE. */
+    public PartitionEntry planFirstEntry(PartitionId id, Set<String> availableNodes) {
+        List<String> nodes = listCandidates(id.region(), false).stream()
+                .filter(availableNodes::contains)
+                .toList();
+        List<String> members = selectMembers(id.region(), nodes);
+        if (members == null || !getRegion(members.getFirst()).equals(id.region())) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "too few nodes answer for an ingest partition in region " + id.region() + ": " + nodes);
+        }
+        addLoad(members);
+        return new PartitionEntry(id, 1, members);
+    }
+
+    /** Makes later choices avoid these nodes. A primary does more work than a backup. */
+    private void addLoad(List<String> members) {
+        members.forEach(member -> loads.merge(member, 2, Integer::sum));
+        loads.merge(members.getFirst(), 1, Integer::sum);
+    }
+
+    /** Returns the least loaded nodes of each region, nearest region first. Far regions give one node or none. */
+    public List<String> listCandidates(String homeRegion, boolean includeFarRegions) {
+        List<String> candidates = new ArrayList<>();
+        List<String> regions = topology.listRegionsByDistance(homeRegion);
+        for (int rank = 0; rank < regions.size() && (rank <= NEAR_REGION_COUNT || includeFarRegions); rank++) {
+            activeConfig.listNodeNames(regions.get(rank)).stream()
+                    .sorted(Comparator.comparingInt(node -> loads.getOrDefault(node, 0)))
+                    .limit(rank == 0 ? HOME_CANDIDATE_COUNT : rank <= NEAR_REGION_COUNT ? NEAR_CANDIDATE_COUNT : 1)
+                    .forEach(candidates::add);
+        }
+        return candidates;
+    }
+
+    /**
+     * Returns the best set, or null if no set has two nodes in two regions, as far as the cluster has them.
+     *
+     * @param nodes the available nodes in order of preference. The first one is always chosen.
+     */
+    @Nullable
+    List<String> selectMembers(String homeRegion, List<String> nodes) {
+        List<String> members = new ArrayList<>(nodes.stream()
+                .filter(node -> getRegion(node).equals(homeRegion))
+                .limit(HOME_MEMBER_COUNT)
+                .toList());
+        int minRegionCount = Math.min(2, topology.listRegions().size());
+        for (String node : nodes) {
+            if (countRegions(members) < minRegionCount
+                    && members.stream().noneMatch(member -> getRegion(member).equals(getRegion(node)))) {
+                members.add(node);
+            }
+        }
+        for (String node : nodes) {
+            if (members.size() < getDefaultSize(homeRegion) && !members.contains(node)) {
+                members.add(node);
+            }
+        }
+        boolean isSafe = countRegions(members) >= minRegionCount
+                && members.size() >= Math.min(2, config.nodes().size());
+        return isSafe ? members : null;
+    }
+
+    /** Returns whether a set has the default size and the default number of members in the home region. */
+    boolean isDefaultSet(String homeRegion, List<String> members) {
+        return members.size() >= getDefaultSize(homeRegion)
+                && members.stream()
+                                .filter(member -> getRegion(member).equals(homeRegion))
+                                .count()
+                        >= getHomeMemberCount(homeRegion);
+    }
+
+    /** Returns the members that are not much farther from the home region than the nearest other region is. */
+    List<String> listNearMembers(String homeRegion, List<String> members) {
+        List<String> regions = topology.listRegionsByDistance(homeRegion);
+        long limitNanos = topology.getRoundTripNanos(homeRegion, regions.get(Math.min(1, regions.size() - 1))) * 3 / 2
+                + FAR_MARGIN_NANOS;
+        return members.stream()
+                .filter(member -> getRegion(member).equals(homeRegion)
+                        || topology.getRoundTripNanos(homeRegion, getRegion(member)) <= limitNanos)
+                .toList();
+    }
+
+    private int getHomeMemberCount(String homeRegion) {
+        return Math.min(
+                HOME_MEMBER_COUNT, activeConfig.listNodeNames(homeRegion).size());
+    }
+
+    private int getDefaultSize(String homeRegion) {
+        return getHomeMemberCount(homeRegion) + (topology.listRegions().size() > 1 ? 1 : 0);
+    }
+
+    private long countRegions(List<String> members) {
+        return members.stream().map(this::getRegion).distinct().count();
+    }
+
+    private String getRegion(String node) {
+        return config.getNode(node).region();
+    }
+}

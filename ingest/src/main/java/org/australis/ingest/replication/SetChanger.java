@@ -1,0 +1,232 @@
+package org.australis.ingest.replication;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.NodeEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.core.io.Futures;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes this copy's catalog calls, one at a time: set changes, their completion, and confirmation of the epoch. */
+final class SetChanger {
+    private static final Logger LOG = LoggerFactory.getLogger(SetChanger.class);
+
+    private final Replica replica;
+    private final PeerGroup peers;
+
+    private final RecoveryDelay recoveryDelay;
+    private final HomeMonitor homeMonitor;
+    private boolean busy;
+    private boolean closed;
+    private boolean catalogFailed;
+    /** Whether the last round of probes reached too few nodes for any set. */
+    private boolean isolated;
+
+    private long nextAttemptNanos;
+    private long nextRepairNanos;
+
+    SetChanger(Replica replica, PeerGroup peers) {
+        this.replica = replica;
+        this.peers = peers;
+        recoveryDelay = new RecoveryDelay(replica.timeouts);
+        homeMonitor = new HomeMonitor(replica, () -> nextRepairNanos = 0);
+    }
+
+    /** For the primary: replaces failed or draining members, releases the predecessors, or restores the default set. */
+    void maintainSet(boolean historyComplete) {
+        PartitionEntry entry = replica.getEntry();
+        long now = replica.endpoint.monotonicNanos();
+        if (entry.members().stream().anyMatch(member -> isSilent(member) || hasFailedDisk(member))) {
+            proposeChange(entry.members());
+            return;
+        }
+        recoveryDelay.reset();
+        isolated = false;
+        catalogFailed = false;
+        homeMonitor.poll(() -> createPlanner().listCandidates(entry.id().region(), false));
+        if (!entry.predecessors().isEmpty()) {
+            if (historyComplete && isIdle()) {
+                submitEntry(new PartitionEntry(entry.id(), entry.epoch(), entry.members()));
+            }
+        } else if (now >= nextRepairNanos && isIdle()) {
+            nextRepairNanos = now + replica.timeouts.getRepairNanos();
+            List<String> drainingMembers = entry.members().stream()
+                    .filter(member -> !NodeEntry.isActive(replica.catalog.getSnapshot(), member))
+                    .toList();
+            if (!drainingMembers.isEmpty()) {
+                // One member leaves per epoch, so a trusted member remains that can take over alone.
+                if (historyComplete) {
+                    proposeChange(entry.members(), drainingMembers.subList(0, 1));
+                }
+            } else if (!createPlanner().isDefaultSet(entry.id().region(), entry.members())) {
+                proposeChange(entry.members());
+            } else {
+                replaceFarMember(entry);
+            }
+        }
+    }
+
+    /** A member that was chosen while nearer regions did not answer adds its round trip to every commit. */
+    private void replaceFarMember(PartitionEntry entry) {
+        ReplicaSetPlanner planner = createPlanner();
+        String region = entry.id().region();
+        List<String> preferredNodes = new ArrayList<>(planner.listNearMembers(region, entry.members()));
+        if (preferredNodes.size() < entry.members().size() && preferredNodes.contains(replica.endpoint.name())) {
+            preferredNodes.addAll(planner.listNearMembers(region, planner.listCandidates(region, false)));
+            preferredNodes.addAll(entry.members());
+            proposeChange(preferredNodes);
+        }
+    }
+
+    /** Proposes a set of this node and the best others that answer, preferring {@code preferredNodes}. */
+    void proposeChange(List<String> preferredNodes) {
+        proposeChange(preferredNodes, List.of());
+    }
+
+    private void proposeChange(List<String> preferredNodes, List<String> excludedNodes) {
+        if (catalogFailed) {
+            // A proposal that waits for the catalog would evict a member just when a split heals.
+            confirmEpoch(() -> nextAttemptNanos = 0);
+            return;
+        }
+        if (!isIdle() || replica.isDiskFull()) {
+            return;
+        }
+        PartitionEntry entry = replica.getEntry();
+        ReplicaSetPlanner planner = createPlanner();
+        Set<String> nodes = new LinkedHashSet<>(List.of(replica.endpoint.name()));
+        nodes.addAll(preferredNodes);
+        nodes.addAll(planner.listCandidates(entry.id().region(), recoveryDelay.isSplit()));
+        nodes.removeAll(excludedNodes);
+        runExclusively(replica.probeCandidates(nodes), statuses -> {
+            if (entry.equals(replica.getEntry())) {
+                submitChange(planner, listAvailableNodes(nodes, statuses));
+            }
+        });
+    }
+
+    /**
+     * Asks the catalog whether the epoch is still current. A copy that has lost data may have forgotten that it was
+     * sealed for a later epoch, and must not help an earlier one to commit.
+     */
+    void confirmEpoch(Runnable callback) {
+        Transaction transaction = isIdle() ? replica.createTransaction() : null;
+        if (transaction != null) {
+            runExclusively(replica.catalog.submit(transaction), isCurrent -> {
+                if (isCurrent) {
+                    callback.run();
+                }
+            });
+        }
+    }
+
+    void close() {
+        closed = true;
+    }
+
+    private void submitChange(ReplicaSetPlanner planner, List<String> available) {
+        PartitionEntry entry = replica.getEntry();
+        long now = replica.endpoint.monotonicNanos();
+        List<String> members = planner.selectMembers(entry.id().region(), available);
+        // A round that spans the healing of a split reaches an arbitrary subset of the nodes, so another must follow.
+        boolean wasIsolated = isolated;
+        isolated = members == null;
+        if (members == null || (!replica.hasDemand() && available.stream().noneMatch(replica::isInHomeRegion))) {
+            recoveryDelay.recordSplit(now);
+        } else if (!entry.members().containsAll(members) || !available.containsAll(entry.members())) {
+            if (!wasIsolated && !recoveryDelay.isDelayed(now)) {
+                LOG.info("Proposing members {} instead of {} for {}", members, entry.members(), entry.id());
+                submitEntry(entry.createSuccessor(members));
+            }
+        }
+    }
+
+    private void submitEntry(PartitionEntry nextEntry) {
+        Transaction transaction = replica.createTransaction();
+        if (transaction != null) {
+            transaction.put(PartitionEntry.KIND, nextEntry.id().toString(), nextEntry);
+            runExclusively(replica.catalog.submit(transaction), applied -> {
+                if (applied) {
+                    replica.owner.learnEntry(nextEntry);
+                }
+            });
+        }
+    }
+
+    private <T> void runExclusively(CompletableFuture<T> future, Consumer<T> callback) {
+        busy = true;
+        Futures.addCallbacks(
+                future,
+                value -> {
+                    catalogFailed = false;
+                    finishCall();
+                    if (!closed) {
+                        callback.accept(value);
+                    }
+                },
+                error -> {
+                    catalogFailed = true;
+                    finishCall();
+                    LOG.debug(
+                            "Catalog call for {} failed: {}", replica.getEntry().id(), error.getMessage());
+                });
+    }
+
+    private void finishCall() {
+        busy = false;
+        nextAttemptNanos = replica.endpoint.monotonicNanos() + replica.timeouts.getRetryNanos();
+    }
+
+    private boolean isIdle() {
+        return !busy && replica.endpoint.monotonicNanos() >= nextAttemptNanos;
+    }
+
+    /** Returns those of {@code nodes} that may be in the next set. None does if the disk of this node fails. */
+    private List<String> listAvailableNodes(Set<String> nodes, Map<String, Probes.Status> statuses) {
+        List<String> members = replica.getEntry().members();
+        List<String> available = new ArrayList<>(nodes);
+        available.removeIf(node -> !isAvailable(node, statuses.get(node)));
+        if (replica.isMember() && !available.containsAll(members)) {
+            // The set changes anyway, so a member that is about to stall leaves in the same epoch.
+            available.removeIf(node ->
+                    members.contains(node) && peers.getLagNanos(node) > replica.timeouts.getMemberSilenceNanos());
+        }
+        String self = replica.endpoint.name();
+        return nodes.contains(self) && !available.contains(self) ? List.of() : available;
+    }
+
+    private boolean isAvailable(String node, Probes.@Nullable Status status) {
+        if (replica.isMember() && replica.getEntry().members().contains(node)) {
+            return (status != null || !isSilent(node)) && !hasFailedDisk(node);
+        }
+        return status != null && !status.diskFull() && !status.diskStalled();
+    }
+
+    private boolean isSilent(String member) {
+        return peers.getDisconnectionNanos(member) > replica.timeouts.getMemberSilenceNanos();
+    }
+
+    /**
+     * Copying the history loads the disks, so until that is complete a stall is no reason for another set change. Only
+     * a disk that stays hung for a repair period per unfinished change counts as dead.
+     */
+    private boolean hasFailedDisk(String member) {
+        long maxLagNanos = Math.max(
+                replica.timeouts.getStallNanos(),
+                replica.timeouts.getRepairNanos()
+                        * replica.getEntry().predecessors().size());
+        return peers.isDiskFull(member) || peers.getLagNanos(member) >= maxLagNanos;
+    }
+
+    private ReplicaSetPlanner createPlanner() {
+        return new ReplicaSetPlanner(replica.endpoint.config(), replica.topology, replica.catalog.getSnapshot());
+    }
+}

@@ -1,0 +1,49 @@
+package org.australis.ingest.replication;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.australis.catalog.metadata.PartitionEntry;
+
+/**
+ * The trust rule. A committed entry is on every member of the set that committed it, so one member that has lost
+ * nothing knows all of them. A member that has restarted may have an empty or rolled-back disk.
+ */
+final class TakeoverRule {
+    private TakeoverRule() {}
+
+    /**
+     * Returns whether the log of {@code candidate} holds every committed entry. For each set since the candidate's last
+     * term, the log must be at least as complete as that of one trusted member, or as those of all members.
+     */
+    static boolean isLogComplete(PartitionEntry entry, String candidate, Map<String, Probes.Status> statuses) {
+        Probes.Status own = statuses.get(candidate);
+        if (own == null || !own.eligible()) {
+            return false;
+        }
+        for (PartitionEntry.ReplicaSet set : entry.listReplicaSets()) {
+            List<Probes.Status> witnesses = set.members().stream()
+                    .map(statuses::get)
+                    .filter(status -> status != null && status.lastPosition().compareTo(own.lastPosition()) <= 0)
+                    .toList();
+            if (set.epoch() >= own.lastPosition().term().epoch()
+                    && (witnesses.size() < set.members().size() || hasLostAllCopies(witnesses, statuses.values()))
+                    && witnesses.stream().noneMatch(Probes.Status::trusted)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * The rule of all members assumes one intact copy. A damaged one is known not to be it, as is an empty one beside it,
+     * unless a holder of an earlier set is intact: the newcomers of a set that has committed nothing are empty too.
+     */
+    private static boolean hasLostAllCopies(List<Probes.Status> witnesses, Collection<Probes.Status> holders) {
+        return witnesses.stream().allMatch(Probes.Status::damaged)
+                || (witnesses.stream().anyMatch(Probes.Status::damaged)
+                        && holders.stream()
+                                .allMatch(status -> status.damaged()
+                                        || status.lastPosition().index() == 0));
+    }
+}

@@ -1,0 +1,100 @@
+package org.australis.ingest.state;
+
+import java.util.List;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.ingest.StreamState;
+import org.australis.ingest.log.LogEntry;
+
+/** The state of one stream. */
+public final class StreamProgress {
+    private final TableEntry.Stream definition;
+    private final Coverage coverage;
+    private final SpanSet abandonedSpans = new SpanSet();
+    private boolean paused;
+    private long firstRowTime = Timestamps.END;
+    private long rowsEnd = Timestamps.BEGINNING;
+
+    StreamProgress(TableEntry.Stream definition) {
+        this.definition = definition;
+        coverage = new Coverage(definition.start());
+    }
+
+    static StreamProgress read(WireReader reader) {
+        StreamProgress stream = new StreamProgress(LogEntry.StreamCreation.readStream(reader));
+        stream.paused = reader.readBoolean();
+        stream.firstRowTime = reader.readLong();
+        stream.rowsEnd = reader.readLong();
+        readSpans(reader).forEach(span -> stream.coverage.add(span.from(), span.to()));
+        readSpans(reader).forEach(span -> stream.abandonedSpans.add(span.from(), span.to()));
+        return stream;
+    }
+
+    static void write(WireWriter writer, StreamProgress stream) {
+        LogEntry.StreamCreation.writeStream(writer, stream.definition);
+        writer.writeBoolean(stream.paused);
+        writer.writeLong(stream.firstRowTime);
+        writer.writeLong(stream.rowsEnd);
+        writeSpans(writer, stream.coverage.listSpans());
+        writeSpans(writer, stream.abandonedSpans.toList());
+    }
+
+    public TableEntry.Stream getDefinition() {
+        return definition;
+    }
+
+    public Coverage getCoverage() {
+        return coverage;
+    }
+
+    /** Returns the spans of pauses, and the holes that an operator's pause or close has filled. */
+    public SpanSet getAbandonedSpans() {
+        return abandonedSpans;
+    }
+
+    /** Returns a time at or before every row of the stream. */
+    public long getFirstRowTime() {
+        return firstRowTime;
+    }
+
+    /** Returns a time after every row of the stream. */
+    public long getRowsEnd() {
+        return rowsEnd;
+    }
+
+    /** A stream whose source has sent its end is closed only once it has no holes. */
+    public StreamState getState() {
+        if (coverage.getFrontier() == Timestamps.END) {
+            return StreamState.CLOSED;
+        }
+        return paused ? StreamState.PAUSED : StreamState.ACTIVE;
+    }
+
+    void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
+    void addSegment(LogEntry.Segment segment) {
+        coverage.add(segment.from(), segment.to());
+        firstRowTime = Math.min(firstRowTime, segment.firstRowTime());
+        rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
+        if (segment.abandoned()) {
+            abandonedSpans.add(segment.from(), segment.to());
+        }
+    }
+
+    private static List<Span> readSpans(WireReader reader) {
+        return reader.readList(source -> new Span(source.readLong(), source.readLong()));
+    }
+
+    private static void writeSpans(WireWriter writer, List<Span> spans) {
+        writer.writeList(spans, (target, span) -> {
+            target.writeLong(span.from());
+            target.writeLong(span.to());
+        });
+    }
+}

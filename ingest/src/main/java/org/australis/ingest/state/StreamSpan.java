@@ -1,0 +1,40 @@
+package org.australis.ingest.state;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.australis.core.time.Span;
+import org.australis.ingest.log.LogEntry;
+
+/** One span of several streams. */
+public record StreamSpan(BitSet streams, long from, long to) {
+    /** Groups the spans that {@code spanFinder} returns for each stream index by span. */
+    public static List<StreamSpan> collect(BitSet streams, IntFunction<List<Span>> spanFinder) {
+        Map<Span, BitSet> streamsBySpan = new LinkedHashMap<>();
+        Span lastSpan = null;
+        BitSet lastStreams = null;
+        for (int stream = streams.nextSetBit(0); stream >= 0; stream = streams.nextSetBit(stream + 1)) {
+            for (Span span : spanFinder.apply(stream)) {
+                // Usually all streams have the same span.
+                if (lastStreams == null
+                        || lastSpan == null
+                        || span.from() != lastSpan.from()
+                        || span.to() != lastSpan.to()) {
+                    lastSpan = span;
+                    lastStreams = streamsBySpan.computeIfAbsent(span, _ -> new BitSet());
+                }
+                lastStreams.set(stream);
+            }
+        }
+        List<StreamSpan> result = new ArrayList<>();
+        streamsBySpan.forEach((span, spanStreams) -> result.add(new StreamSpan(spanStreams, span.from(), span.to())));
+        return result;
+    }
+
+    public boolean equalsExtentOf(LogEntry.Segment segment) {
+        return from == segment.from() && to == segment.to() && streams.equals(segment.streams());
+    }
+}

@@ -1,0 +1,353 @@
+package org.australis.ingest.store;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.InputProgress;
+import org.australis.core.time.Span;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.PartitionView;
+import org.australis.ingest.StreamState;
+import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.state.Coverage;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamProgress;
+import org.australis.ingest.state.StreamSpan;
+
+/** The {@link PartitionView} of a {@link PartitionStore}, which reports every change to it. */
+public final class MemberView implements PartitionView {
+    private static final long REPLAY_NANOS = 5 * Timestamps.SECOND;
+    private static final int MAX_REPLAY_COUNT = 1 << 15;
+
+    private static final long RESULT_CACHE_BYTES = 8 << 20;
+    private static final long RESULT_IDLE_TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
+    private static final int STEP_CACHE_COUNT = 64;
+
+    private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}
+
+    private record Step(long from, long limit, int maxRowCount) {}
+
+    private final PartitionStore store;
+    private final Clock clock;
+    private final Scheduler scheduler;
+    /** Long enough for a relayed heartbeat, and by default short enough to report a stall within a bound of 1 s. */
+    private final long sourceTimeoutNanos;
+
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+    private final Deque<Arrival> recentArrivals = new ArrayDeque<>();
+    private final BatchCache<Span> readResults;
+    private final LinkedHashMap<Step, Long> stepEnds = new LinkedHashMap<>();
+    /** One per logged stream. The committed streams are a prefix. */
+    private final List<MemberStream> streams = new ArrayList<>();
+
+    private List<MemberStream> committedStreams = List.of();
+    private final FrontierCache frontiers = new FrontierCache();
+    private long consumerFloor = Timestamps.BEGINNING;
+    private boolean isBacklogPostponed;
+
+    MemberView(PartitionStore store, Environment environment) {
+        this.store = store;
+        clock = environment.clock();
+        scheduler = environment.scheduler();
+        sourceTimeoutNanos = 5 * environment.timeouts().heartbeatIntervalNanos();
+        readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
+    }
+
+    @Override
+    public List<? extends StreamView> getStreams() {
+        return committedStreams;
+    }
+
+    @Override
+    public List<? extends InputProgress> listFrontiers(BitSet streamIndexes) {
+        return frontiers.listFrontiers(streams, streamIndexes);
+    }
+
+    @Override
+    public long getFenceTime(long membershipVersion) {
+        long time = Timestamps.END;
+        for (PartitionState.Fence fence : store.getCommitted().getFences().reversed()) {
+            if (fence.membershipVersion() <= membershipVersion) {
+                break;
+            }
+            time = Math.min(time, fence.time());
+        }
+        return time;
+    }
+
+    @Override
+    public long getRetainedFrom() {
+        return store.getLog().getRetainedFrom();
+    }
+
+    @Override
+    public long findStepEnd(long from, long limit, int maxRowCount) {
+        Step step = new Step(from, limit, maxRowCount);
+        Long end = stepEnds.get(step);
+        if (end == null) {
+            end = store.findStepEnd(from, limit, maxRowCount);
+            stepEnds.put(step, end);
+            if (stepEnds.size() > STEP_CACHE_COUNT) {
+                stepEnds.pollFirstEntry();
+            }
+        }
+        return end;
+    }
+
+    @Override
+    public Batch read(long from, long to) {
+        requireRetained(from, to);
+        return readResults.getOrLoad(new Span(from, to), () -> store.readRows(from, to));
+    }
+
+    @Override
+    public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to) {
+        requireRetained(from, to);
+        return Futures.collectAll(store.findCommittedRanges(from, to).stream()
+                        .map(store.getLog()::readEntries)
+                        .toList())
+                .thenApply(ranges -> () -> Batch.concatenate(ranges.stream()
+                        .flatMap(List::stream)
+                        .map(entry -> entry.decodeRows().slice(from, to))
+                        .toList()));
+    }
+
+    @Override
+    public CompletableFuture<Void> prefetchIndexes(long from, long to, int rowCount) {
+        EntryLog log = store.getLog();
+        return log.prefetchIndexes(from, Math.min(to, log.findRowCountBound(from, rowCount)));
+    }
+
+    private void requireRetained(long from, long to) {
+        if (from < getRetainedFrom()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "cannot read " + new Span(from, to) + ": this member has no rows before "
+                            + Timestamps.format(getRetainedFrom()));
+        }
+    }
+
+    public boolean isBacklogPostponed() {
+        return isBacklogPostponed;
+    }
+
+    @Override
+    public void setBacklogPostponed(boolean isPostponed) {
+        isBacklogPostponed = isPostponed;
+    }
+
+    public long getConsumerFloor() {
+        return consumerFloor;
+    }
+
+    @Override
+    public void setConsumerFloor(long time) {
+        consumerFloor = time;
+    }
+
+    @Override
+    public void addListener(Listener listener) {
+        listeners.add(listener);
+        removeOldArrivals();
+        for (Arrival arrival : recentArrivals) {
+            listener.onReceive(arrival.streamIndexes(), arrival.from(), arrival.to(), arrival.originNanos());
+        }
+    }
+
+    @Override
+    public void removeListener(Listener listener) {
+        listeners.remove(listener);
+    }
+
+    /** Records a sign of life from the sources of some streams, {@code ageNanos} ago. */
+    public void recordSourceActivity(BitSet streamIndexes, long ageNanos) {
+        long expiryNanos = Timestamps.subtract(clock.monotonicNanos() + sourceTimeoutNanos, ageNanos);
+        for (int index = streamIndexes.nextSetBit(0);
+                index >= 0 && index < streams.size();
+                index = streamIndexes.nextSetBit(index + 1)) {
+            MemberStream stream = streams.get(index);
+            stream.activityExpiryNanos = Math.max(stream.activityExpiryNanos, expiryNanos);
+        }
+    }
+
+    /** Returns whether all rows of some streams in {@code [from, to)} are readable already. An empty span is. */
+    public boolean isReceived(BitSet streamIndexes, long from, long to) {
+        return from >= to
+                || streamIndexes.stream()
+                        .allMatch(index -> streams.get(index).received.contains(from, to));
+    }
+
+    /** Returns for how long a stream has had a hole whose start has not advanced, or 0 if it has no hole. */
+    public long getHoleIdleNanos(int streamIndex) {
+        MemberStream stream = streams.get(streamIndex);
+        return stream.hasHole() ? clock.monotonicNanos() - stream.holeProgressNanos : 0;
+    }
+
+    /** Removes all listeners and tells them to start again. */
+    public void resetListeners() {
+        frontiers.clear();
+        int streamCount = store.getCommitted().getStreams().size();
+        committedStreams = List.copyOf(streams.subList(0, streamCount));
+        List<Listener> removedListeners = List.copyOf(listeners);
+        listeners.clear();
+        removedListeners.forEach(Listener::onReset);
+    }
+
+    /** Forgets all but the logged segments. */
+    void rebuild() {
+        streams.clear();
+        recentArrivals.clear();
+        readResults.removeIf(_ -> true);
+        stepEnds.clear();
+        addLoggedStreams();
+        resetListeners();
+    }
+
+    void addLoggedStreams() {
+        List<StreamProgress> loggedStreams = store.getLogged().getStreams();
+        while (streams.size() < loggedStreams.size()) {
+            streams.add(new MemberStream(streams.size(), loggedStreams.get(streams.size())));
+        }
+    }
+
+    /** Returns the parts of a segment that are not yet readable. */
+    List<StreamSpan> findUnreceivedParts(LogEntry.Segment segment) {
+        return StreamSpan.collect(
+                segment.streams(), index -> streams.get(index).received.findGaps(segment.from(), segment.to()));
+    }
+
+    /** Makes a stored segment readable. */
+    void addSegment(LogEntry.Segment segment, long originNanos) {
+        List<StreamSpan> parts = findUnreceivedParts(segment);
+        if (!parts.isEmpty() && segment.rowCount() > 0) {
+            readResults.removeIf(span -> segment.mayHaveRowsIn(span.from(), span.to()));
+            stepEnds.keySet().removeIf(step -> segment.mayHaveRowsIn(step.from(), step.limit()));
+        }
+        long now = clock.monotonicNanos();
+        for (StreamSpan part : parts) {
+            part.streams().stream().forEach(index -> streams.get(index).addSpan(part.from(), part.to(), now));
+        }
+        frontiers.clear();
+        if (originNanos != NO_ORIGIN) {
+            recordSourceActivity(segment.streams(), 0);
+        }
+        for (StreamSpan part : parts) {
+            int[] indexes =
+                    part.streams().get(0, committedStreams.size()).stream().toArray();
+            long finiteEnd = Math.clamp(segment.getFiniteEnd(), part.from(), part.to());
+            notifyArrival(new Arrival(indexes, part.from(), finiteEnd, originNanos));
+            notifyArrival(new Arrival(indexes, finiteEnd, part.to(), NO_ORIGIN));
+        }
+    }
+
+    void notifyCommit() {
+        frontiers.clear();
+        listeners.forEach(Listener::onCommit);
+    }
+
+    private void notifyArrival(Arrival arrival) {
+        if (arrival.from() == arrival.to() || arrival.streamIndexes().length == 0) {
+            return;
+        }
+        if (arrival.originNanos() != NO_ORIGIN) {
+            recentArrivals.add(arrival);
+            removeOldArrivals();
+        }
+        for (Listener listener : listeners) {
+            listener.onReceive(arrival.streamIndexes(), arrival.from(), arrival.to(), arrival.originNanos());
+        }
+    }
+
+    private void removeOldArrivals() {
+        long oldestNanos = clock.monotonicNanos() - REPLAY_NANOS;
+        while (!recentArrivals.isEmpty()
+                && (recentArrivals.getFirst().originNanos() < oldestNanos
+                        || recentArrivals.size() > MAX_REPLAY_COUNT)) {
+            recentArrivals.removeFirst();
+        }
+    }
+
+    private final class MemberStream implements StreamView {
+        private final int index;
+        private final TableEntry.Stream definition;
+        /** The logged and the offered spans. */
+        private final Coverage received;
+
+        private long activityExpiryNanos = Long.MIN_VALUE;
+        private long holeProgressNanos = clock.monotonicNanos();
+
+        MemberStream(int index, StreamProgress logged) {
+            this.index = index;
+            definition = logged.getDefinition();
+            received = new Coverage(definition.start());
+            logged.getCoverage().listSpans().forEach(span -> received.add(span.from(), span.to()));
+        }
+
+        void addSpan(long from, long to, long nowNanos) {
+            if (!hasHole() || from <= received.getFrontier()) {
+                holeProgressNanos = nowNanos;
+            }
+            received.add(from, to);
+        }
+
+        boolean hasHole() {
+            return received.getFrontier() < received.getLastBoundary();
+        }
+
+        @Override
+        public TableEntry.Stream getDefinition() {
+            return definition;
+        }
+
+        @Override
+        public long getCommittedFrontier() {
+            return store.getCommitted().getStream(index).getCoverage().getFrontier();
+        }
+
+        @Override
+        public long getLiveFrontier() {
+            return received.getLastBoundary();
+        }
+
+        @Override
+        public boolean isReceived(long from, long to) {
+            return from >= getRetainedFrom() && received.contains(from, to);
+        }
+
+        @Override
+        public long findCoverageChange(long from, long limit) {
+            List<Span> gaps = received.findGaps(from, limit);
+            if (gaps.isEmpty()) {
+                return limit;
+            }
+            return gaps.getFirst().from() > from
+                    ? gaps.getFirst().from()
+                    : gaps.getFirst().to();
+        }
+
+        @Override
+        public boolean isPaused() {
+            return store.getCommitted().getStream(index).getState() == StreamState.PAUSED;
+        }
+
+        @Override
+        public boolean isSourceResponsive() {
+            return store.getCommitted().getStream(index).getState() != StreamState.ACTIVE
+                    || clock.monotonicNanos() - scheduler.getNetworkLagNanos() < activityExpiryNanos;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package org.australis.ingest.store;
+
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.australis.core.batch.Batch;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.LogEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest offers, in memory. The log usually gets an equal entry a moment later, so such an offer causes no file I/O.
+ * A buffered offer overlaps no other offer and no entry of the log. Each call that throws has lost no offer.
+ */
+final class OfferBuffer {
+    /** Also limits the number of offers, which each read passes over. */
+    private static final long OFFER_OVERHEAD_BYTES = 1024;
+
+    private final OfferLog overflow;
+    private final long maxBytes;
+    private final SequencedMap<LogEntry.Segment, SegmentRows> offers = new LinkedHashMap<>();
+    private long byteCount;
+
+    OfferBuffer(OfferLog overflow, long maxBytes) {
+        this.overflow = overflow;
+        this.maxBytes = maxBytes;
+    }
+
+    /** Adds an offer. If the buffer has reached {@code maxBytes}, its oldest offers move to the overflow first. */
+    void add(SegmentRows offer) {
+        while (byteCount >= maxBytes) {
+            spillOffer(offers.firstEntry().getValue());
+        }
+        offers.put(offer.segment(), offer);
+        byteCount += computeWeight(offer);
+    }
+
+    /** Returns the decoded rows of an offer that has the same bytes as {@code entry}, or null. */
+    @Nullable
+    Batch findRows(EncodedEntry entry) {
+        SegmentRows offer = entry.entry() instanceof LogEntry.Segment segment ? offers.get(segment) : null;
+        return offer != null && Arrays.equals(offer.encoded().bytes(), entry.bytes()) ? offer.rows() : null;
+    }
+
+    /** Returns the offers that may have rows in {@code [from, to)}. */
+    List<SegmentRows> findOffers(long from, long to) {
+        return offers.values().stream()
+                .filter(offer -> offer.segment().mayHaveRowsIn(from, to))
+                .toList();
+    }
+
+    /**
+     * Drops the offer with the extent, row count and digest of a segment that the log has just got. Offers that overlap it
+     * in another way move to the overflow, which compares them.
+     */
+    void releaseLogged(LogEntry.Segment logged) {
+        if (offers.isEmpty() || removeOffer(logged)) {
+            return;
+        }
+        offers.values().stream()
+                .filter(offer -> offer.segment().from() < logged.to()
+                        && offer.segment().to() > logged.from()
+                        && offer.segment().streams().intersects(logged.streams()))
+                .toList()
+                .forEach(this::spillOffer);
+    }
+
+    void clear() {
+        offers.clear();
+        byteCount = 0;
+    }
+
+    private void spillOffer(SegmentRows offer) {
+        overflow.add(offer.segment(), offer.encoded(), offer.rows());
+        removeOffer(offer.segment());
+    }
+
+    private boolean removeOffer(LogEntry.Segment segment) {
+        SegmentRows offer = offers.remove(segment);
+        byteCount -= offer == null ? 0 : computeWeight(offer);
+        return offer != null;
+    }
+
+    private static long computeWeight(SegmentRows offer) {
+        return OFFER_OVERHEAD_BYTES
+                + offer.encoded().bytes().length
+                + offer.rows().estimateBytes();
+    }
+}

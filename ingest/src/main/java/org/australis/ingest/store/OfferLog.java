@@ -1,0 +1,108 @@
+package org.australis.ingest.store;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Environment;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.state.Coverage;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamSpan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Segments that are readable although the local log lacks them: the member has no primary or is catching up, so that they have
+ * overflowed the {@link OfferBuffer}. They are on disk, never overlap each other, and do not outlive the process.
+ */
+final class OfferLog {
+    private final RowLog rows;
+    private final List<Coverage> coverages = new ArrayList<>();
+    private long firstIndex = 1;
+
+    OfferLog(Environment environment, String path, long maxChunkBytes) {
+        environment.storage().delete(path);
+        rows = new RowLog(
+                environment.clock(), new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING, null));
+    }
+
+    boolean isEmpty() {
+        return firstIndex > rows.getLog().getLastIndex();
+    }
+
+    EntryLog getLog() {
+        return rows.getLog();
+    }
+
+    /** Returns the index of the first offer that has not been released. */
+    long getFirstIndex() {
+        return firstIndex;
+    }
+
+    void add(LogEntry.Segment segment, EncodedEntry encoded, @Nullable Batch decodedRows) {
+        rows.append(encoded, decodedRows);
+        segment.streams().stream().forEach(stream -> getCoverage(stream).add(segment.from(), segment.to()));
+    }
+
+    /** Adds those parts of a segment that no offer covers. */
+    void addAbsentParts(SegmentRows source, StreamColumns columns) {
+        LogEntry.Segment segment = source.segment();
+        for (StreamSpan part : StreamSpan.collect(
+                segment.streams(), stream -> getCoverage(stream).findGaps(segment.from(), segment.to()))) {
+            SegmentRows piece = source.cut(part, columns);
+            add(piece.segment(), piece.encoded(), piece.rows());
+        }
+    }
+
+    /** Returns whether a new entry of the log has other rows than the offers have where they overlap. */
+    boolean contradicts(LogEntry.Segment segment, Supplier<Batch> segmentRows, StreamColumns columns) {
+        List<StreamSpan> overlaps = StreamSpan.collect(
+                segment.streams(), stream -> getCoverage(stream).intersect(segment.from(), segment.to()));
+        return overlaps.stream().anyMatch(part -> !rows.hasEqualRows(firstIndex, part, segment, segmentRows, columns));
+    }
+
+    /** Adds the rows in {@code [from, to)} that {@code logged} does not cover to {@code result}. */
+    void readUnloggedRows(long from, long to, PartitionState logged, StreamColumns columns, List<Batch> result) {
+        getLog().visitSegments(firstIndex, from, to, (index, segment) -> {
+            for (StreamSpan part :
+                    logged.findGaps(segment.streams(), Math.max(from, segment.from()), Math.min(to, segment.to()))) {
+                result.add(columns.selectRows(segment, rows.readRows(index), part));
+            }
+            return true;
+        });
+    }
+
+    /** Releases the oldest offers that {@code committed} covers. */
+    void releaseCommitted(PartitionState committed) {
+        while (!isEmpty()
+                && getLog().getEntry(firstIndex) instanceof LogEntry.Segment segment
+                && segment.streams().length() <= committed.getStreams().size()
+                && committed
+                        .findGaps(segment.streams(), segment.from(), segment.to())
+                        .isEmpty()) {
+            firstIndex++;
+        }
+        if (isEmpty()) {
+            clear();
+        } else {
+            getLog().trim(firstIndex - 1, Timestamps.END);
+        }
+    }
+
+    void clear() {
+        firstIndex = getLog().getLastIndex() + 1;
+        coverages.clear();
+        rows.evictAfter(0);
+        getLog().trim(firstIndex - 1, Timestamps.END);
+    }
+
+    private Coverage getCoverage(int stream) {
+        while (coverages.size() <= stream) {
+            coverages.add(new Coverage(Timestamps.BEGINNING));
+        }
+        return coverages.get(stream);
+    }
+}

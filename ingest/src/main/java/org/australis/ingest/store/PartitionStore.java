@@ -1,0 +1,385 @@
+package org.australis.ingest.store;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Environment;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.storage.FileFormat;
+import org.australis.core.storage.FileFormats;
+import org.australis.core.storage.SnapshotFile;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.ingest.PartitionView;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.EntryRange;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.UnrepairedFiles;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamProgress;
+import org.australis.ingest.state.StreamSpan;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One member's copy of a partition. It keeps two states, one at the commit index and one at the end of the log, so the
+ * uncommitted entries between them take no memory. A checkpoint of the committed state bounds the replay at a restart.
+ */
+public final class PartitionStore {
+    private static final Logger LOG = LoggerFactory.getLogger(PartitionStore.class);
+    private static final FileFormat CHECKPOINT_FORMAT = FileFormats.INGEST_CHECKPOINT;
+    /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
+    private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
+
+    private final TableDefinition table;
+    private final SnapshotFile checkpointFile;
+    private final EntryLog log;
+    private final RowLog rows;
+    private final TrimmedDigests trimmedDigests;
+    private final OfferBuffer bufferedOffers;
+    private final OfferLog offers;
+    private final MemberView view;
+    private final UnrepairedFiles unrepairedFiles;
+    private PartitionState committed;
+    private PartitionState logged;
+    private @Nullable StreamColumns columns;
+    private long checkpointIndex;
+    private int pendingFlushCount;
+    private @Nullable CompletableFuture<Void> trimPrefetch;
+    private long prefetchedEndIndex;
+
+    /** Opens or creates the copy in {@code directory}. Call {@link #flush} and wait for it before appending. */
+    public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
+        this.table = table;
+        String checkpointPath = directory + "/checkpoint";
+        checkpointFile =
+                new SnapshotFile(environment.storage(), checkpointPath, CHECKPOINT_FORMAT, environment.scheduler());
+        byte[] checkpoint = readSnapshot(
+                checkpointFile, damage -> UnrepairedFiles.addFile(environment.storage(), checkpointPath, damage));
+        committed = checkpoint == null ? new PartitionState() : PartitionState.decode(checkpoint);
+        checkpointIndex = committed.getLastIndex();
+        log = new EntryLog(
+                environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd(), directory);
+        rows = new RowLog(environment.clock(), log);
+        trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
+        offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
+        bufferedOffers = new OfferBuffer(offers, environment.capacities().creditBytes());
+        unrepairedFiles = new UnrepairedFiles(environment.storage(), directory);
+        logged = replayUncommittedEntries();
+        view = new MemberView(this, environment);
+        view.rebuild();
+    }
+
+    /** Returns the value of a snapshot file, or null if it is absent or damaged. Damage is passed to {@code damageHandler}. */
+    public static byte @Nullable [] readSnapshot(SnapshotFile file, Consumer<AustralisException> damageHandler) {
+        try {
+            return file.read();
+        } catch (AustralisException exception) {
+            if (exception.code() != AustralisException.Code.CORRUPT) {
+                throw exception;
+            }
+            damageHandler.accept(exception);
+            return null;
+        }
+    }
+
+    public PartitionState getCommitted() {
+        return committed;
+    }
+
+    /** Returns the state at the end of the log. */
+    public PartitionState getLogged() {
+        return logged;
+    }
+
+    public EntryLog getLog() {
+        return log;
+    }
+
+    public UnrepairedFiles getUnrepairedFiles() {
+        return unrepairedFiles;
+    }
+
+    public MemberView getView() {
+        return view;
+    }
+
+    /** Returns the columns for the logged streams. */
+    public StreamColumns getColumns() {
+        if (columns == null) {
+            columns = new StreamColumns(
+                    table,
+                    logged.getStreams().stream()
+                            .map(StreamProgress::getDefinition)
+                            .toList());
+        }
+        return columns;
+    }
+
+    /**
+     * Appends an entry and makes it readable.
+     *
+     * @param decodedRows the entry's rows if the caller has decoded them
+     */
+    public void append(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
+        // Backlog must not evict live rows from the cache.
+        Batch liveRows = originNanos == PartitionView.NO_ORIGIN ? null : decodedRows;
+        rows.append(encoded, liveRows != null ? liveRows : bufferedOffers.findRows(encoded));
+        logged.apply(encoded.entry());
+        if (encoded.entry() instanceof LogEntry.StreamCreation) {
+            columns = null;
+            view.addLoggedStreams();
+        } else if (encoded.entry() instanceof LogEntry.Segment segment) {
+            if (mayContradictOffers(segment)) {
+                discardOffers();
+            }
+            view.addSegment(segment, originNanos);
+        }
+    }
+
+    /** Makes those parts of a segment readable that are not yet, without logging them. */
+    public void offer(EncodedEntry encoded, long originNanos) {
+        offer(encoded, null, originNanos);
+    }
+
+    /** Like the other overload. {@code decodedRows} are the rows of the segment if the caller has decoded them. */
+    public void offer(EncodedEntry encoded, @Nullable Batch decodedRows, long originNanos) {
+        if (!(encoded.entry() instanceof LogEntry.Segment segment)
+                || segment.streams().length() > committed.getStreams().size()) {
+            return;
+        }
+        for (StreamSpan part : view.findUnreceivedParts(segment)) {
+            SegmentRows piece = new SegmentRows(
+                            segment, decodedRows != null ? decodedRows : encoded.decodeRows(), encoded)
+                    .cut(part, getColumns());
+            bufferedOffers.add(piece);
+            view.addSegment(piece.segment(), originNanos);
+        }
+    }
+
+    /** Advances the commit index. The log must equal the committed log up to {@code index}. */
+    public void commit(long index) {
+        if (index <= committed.getLastIndex()) {
+            return;
+        }
+        int streamCount = committed.getStreams().size();
+        int fenceCount = committed.getFences().size();
+        while (committed.getLastIndex() < index) {
+            committed.apply(log.getEntry(committed.getLastIndex() + 1));
+        }
+        if (committed.getStreams().size() != streamCount
+                || committed.getFences().size() != fenceCount) {
+            view.resetListeners();
+            // A member that restarts in a cut-off region can serve only the streams that it knows to be committed.
+            writeCheckpoint(() -> {});
+        } else {
+            view.notifyCommit();
+        }
+        if (!offers.isEmpty()) {
+            offers.releaseCommitted(committed);
+        }
+    }
+
+    /**
+     * Removes the uncommitted entries after {@code index}. A few segments stay readable as offers, so that a change of
+     * primary does not interrupt tentative output. Call {@link #flush} and wait for it before appending.
+     */
+    public void truncateAfter(long index) {
+        if (index < committed.getLastIndex()) {
+            throw new IllegalArgumentException("index " + index + " is below commit index " + committed.getLastIndex());
+        }
+        if (index >= log.getLastIndex()) {
+            return;
+        }
+        boolean salvageable = log.getLastIndex() - index <= MAX_SALVAGED_ENTRY_COUNT
+                && logged.getStreams().size() == committed.getStreams().size();
+        try {
+            for (long removed = index + 1; salvageable && removed <= log.getLastIndex(); removed++) {
+                if (log.getEntry(removed) instanceof LogEntry.Segment) {
+                    offers.addAbsentParts(SegmentRows.decode(log.readEntry(removed)), getColumns());
+                }
+            }
+        } catch (UncheckedIOException exception) {
+            salvageable = false;
+        }
+        log.truncateAfter(index);
+        rows.evictAfter(index);
+        logged = replayUncommittedEntries();
+        columns = null;
+        if (!salvageable) {
+            discardOffers();
+        }
+    }
+
+    /**
+     * Continues from a committed state that is ahead of the log, which must be a prefix of the committed log. The entries
+     * between them are copied later. Call {@link #flush} and wait for it before appending.
+     */
+    public void installState(byte[] encodedState) {
+        PartitionState state = PartitionState.decode(encodedState);
+        log.skipTo(state.getLastIndex(), state.getRowsEnd());
+        committed = state;
+        logged = replayUncommittedEntries();
+        columns = null;
+        discardOffers();
+    }
+
+    /** Calls back when the log and a checkpoint are durable. */
+    public void flush(Runnable callback) {
+        pendingFlushCount++;
+        log.sync(() -> {
+            pendingFlushCount--;
+            writeCheckpoint(callback);
+        });
+    }
+
+    /** Writes a checkpoint if there is progress, and deletes the oldest rows before {@code time} that one covers. */
+    public void checkpointAndTrim(long time) {
+        if (trimPrefetch == null) {
+            prefetchedEndIndex = log.findTrimEndIndex(checkpointIndex, time);
+            trimPrefetch = log.prefetchIndexesBefore(prefetchedEndIndex);
+        }
+        // The digests come from the indexes of the chunks, so a chunk stays until its index has been read.
+        if (trimPrefetch.isDone()) {
+            trimPrefetch = null;
+            long maxIndex = Math.min(checkpointIndex, prefetchedEndIndex - 1);
+            trimmedDigests.storeDigests(log.findTrimEndIndex(maxIndex, time));
+            log.trim(maxIndex, time);
+        }
+        if (committed.getLastIndex() > checkpointIndex) {
+            writeCheckpoint(() -> {});
+        }
+    }
+
+    /** Drops the committed chunks in which a read has found damage. The caller must copy them from another member. */
+    public void removeDamagedChunks() {
+        log.removeDamagedChunks(checkpointIndex);
+    }
+
+    /**
+     * Returns whether a read has found damage that only opening the copy again removes. It is false during a flush, whose
+     * truncation would otherwise complete after that.
+     */
+    public boolean hasDamagedTail() {
+        return pendingFlushCount == 0
+                && (log.hasDamagedTail(checkpointIndex) || offers.getLog().hasDamagedTail(0));
+    }
+
+    /** Returns whether the log has the same rows in {@code part} as {@code segment} has. */
+    public boolean hasEqualRows(StreamSpan part, SegmentRows segment) {
+        return rows.hasEqualRows(log.getContiguousStart(), part, segment.segment(), segment::rows, getColumns());
+    }
+
+    /** Like {@link #hasEqualRows} for a part before the retained rows. The result is empty if the digests cannot tell. */
+    public Optional<Boolean> compareTrimmedRows(StreamSpan part, SegmentRows segment) {
+        return rows.compareTrimmedRows(trimmedDigests, part, segment, getColumns());
+    }
+
+    /** Closes the files. No further callback runs. */
+    public void close() {
+        view.resetListeners();
+        checkpointFile.close();
+        trimmedDigests.close();
+        log.close();
+        offers.getLog().close();
+    }
+
+    Batch readRows(long from, long to) {
+        List<Batch> batches = new ArrayList<>();
+        log.visitSegments(log.getContiguousStart(), from, to, (index, segment) -> {
+            Batch batch = rows.readRows(index);
+            batches.add(from <= segment.firstRowTime() && segment.rowsEnd() <= to ? batch : batch.slice(from, to));
+            return true;
+        });
+        if (!offers.isEmpty()) {
+            offers.readUnloggedRows(from, to, logged, getColumns(), batches);
+        }
+        bufferedOffers
+                .findOffers(from, to)
+                .forEach(offer -> batches.add(offer.rows().slice(from, to)));
+        return Batch.concatenate(batches.reversed());
+    }
+
+    /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges. */
+    List<EntryRange> findCommittedRanges(long from, long to) {
+        SpanSet indexes = new SpanSet();
+        log.visitSegments(log.getContiguousStart(), from, to, (index, _) -> {
+            if (index <= committed.getLastIndex()) {
+                indexes.add(index, index + 1);
+            }
+            return true;
+        });
+        List<EntryRange> ranges = new ArrayList<>();
+        for (Span run : indexes.toList()) {
+            for (long index = run.from();
+                    index < run.to();
+                    index = ranges.getLast().endIndex()) {
+                ranges.add(log.findRange(index, run.to(), Integer.MAX_VALUE));
+            }
+        }
+        return ranges;
+    }
+
+    long findStepEnd(long from, long limit, int maxRowCount) {
+        long bound = Math.min(
+                limit,
+                Math.min(
+                        log.findRowCountBound(from, maxRowCount),
+                        offers.getLog().findRowCountBound(from, maxRowCount)));
+        List<LogEntry.Segment> segments = new ArrayList<>();
+        log.visitSegments(log.getContiguousStart(), from, bound, (_, segment) -> segments.add(segment));
+        if (!offers.isEmpty()) {
+            offers.getLog().visitSegments(offers.getFirstIndex(), from, bound, (_, segment) -> {
+                if (!logged.getStream(segment.streams().nextSetBit(0))
+                        .getCoverage()
+                        .contains(segment.from(), segment.to())) {
+                    segments.add(segment);
+                }
+                return true;
+            });
+        }
+        bufferedOffers.findOffers(from, bound).forEach(offer -> segments.add(offer.segment()));
+        return StepPlanner.findStepEnd(segments, from, bound, maxRowCount);
+    }
+
+    /** The entry is already logged, so a failed read must not leave the offers, and the scans that read them, in place. */
+    private boolean mayContradictOffers(LogEntry.Segment segment) {
+        try {
+            bufferedOffers.releaseLogged(segment);
+            return !offers.isEmpty()
+                    && offers.contradicts(segment, () -> rows.readRows(log.getLastIndex()), getColumns());
+        } catch (AustralisException | UncheckedIOException exception) {
+            LOG.warn("Discarding the offers of {}, which cannot be read: {}", table.name(), exception.getMessage());
+            return true;
+        }
+    }
+
+    private void discardOffers() {
+        bufferedOffers.clear();
+        offers.clear();
+        view.rebuild();
+    }
+
+    private PartitionState replayUncommittedEntries() {
+        PartitionState state = PartitionState.decode(committed.encode());
+        while (state.getLastIndex() < log.getLastIndex()) {
+            state.apply(log.getEntry(state.getLastIndex() + 1));
+        }
+        return state;
+    }
+
+    private void writeCheckpoint(Runnable callback) {
+        long index = committed.getLastIndex();
+        checkpointFile.write(committed.encode(), () -> {
+            checkpointIndex = index;
+            callback.run();
+        });
+    }
+}

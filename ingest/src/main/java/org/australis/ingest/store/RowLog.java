@@ -1,0 +1,111 @@
+package org.australis.ingest.store;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.state.StreamSpan;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rows of an {@link EntryLog} through a cache of decoded batches. */
+final class RowLog {
+    private static final long CACHE_BYTES = 8 << 20;
+    private static final long IDLE_TIMEOUT_NANOS = 1500 * Timestamps.MILLISECOND;
+
+    private final EntryLog log;
+    private final BatchCache<Long> batchesByIndex;
+
+    RowLog(Clock clock, EntryLog log) {
+        batchesByIndex = new BatchCache<>(clock, CACHE_BYTES, IDLE_TIMEOUT_NANOS);
+        this.log = log;
+    }
+
+    EntryLog getLog() {
+        return log;
+    }
+
+    /** Appends an entry. {@code rows} are its rows if the caller has decoded them. */
+    void append(EncodedEntry entry, @Nullable Batch rows) {
+        log.append(entry);
+        if (rows != null && !rows.isEmpty()) {
+            batchesByIndex.getOrLoad(log.getLastIndex(), () -> rows);
+        }
+    }
+
+    /** Drops the cached rows of the entries after {@code index}. */
+    void evictAfter(long index) {
+        batchesByIndex.removeIf(cachedIndex -> cachedIndex > index);
+    }
+
+    Batch readRows(long index) {
+        return batchesByIndex.getOrLoad(index, () -> log.readEntry(index).decodeRows());
+    }
+
+    /**
+     * Returns whether the entries from {@code minIndex} on have the same rows in {@code part} as {@code segment} has. It
+     * compares row counts and 64-bit digests, and decodes only segments that the part cuts.
+     */
+    boolean hasEqualRows(
+            long minIndex, StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
+        Fingerprint expected = new Fingerprint();
+        expected.add(part, segment, rows, columns);
+        return matchesFingerprint(expected, new Fingerprint(), minIndex, part, columns);
+    }
+
+    /** The result is empty if a trimmed segment is unknown, or has rows both inside and outside the part. */
+    Optional<Boolean> compareTrimmedRows(
+            TrimmedDigests digests, StreamSpan part, SegmentRows segment, StreamColumns columns) {
+        Fingerprint actual = new Fingerprint();
+        if (!digests.visitSegments(part.from(), part.to(), trimmed -> actual.tryAddUncut(part, trimmed))) {
+            return Optional.empty();
+        }
+        Fingerprint expected = new Fingerprint();
+        expected.add(part, segment.segment(), segment::rows, columns);
+        return Optional.of(matchesFingerprint(expected, actual, log.getContiguousStart(), part, columns));
+    }
+
+    /** Adds the entries from {@code minIndex} on to {@code actual}, and compares it with {@code expected}. */
+    private boolean matchesFingerprint(
+            Fingerprint expected, Fingerprint actual, long minIndex, StreamSpan part, StreamColumns columns) {
+        log.visitSegments(minIndex, part.from(), part.to(), part.streams(), (index, stored) -> {
+            actual.add(part, stored, () -> readRows(index), columns);
+            return actual.rowCount <= expected.rowCount;
+        });
+        return actual.rowCount == expected.rowCount && actual.digest == expected.digest;
+    }
+
+    private static final class Fingerprint {
+        private long rowCount;
+        private long digest;
+
+        void add(StreamSpan part, LogEntry.Segment segment, Supplier<Batch> rows, StreamColumns columns) {
+            if (!tryAddUncut(part, segment)) {
+                Batch selected = columns.selectRows(segment, rows.get(), part);
+                rowCount += selected.rowCount();
+                digest += RowHash.computeDigest(selected);
+            }
+        }
+
+        /** Adds a segment whose rows are all inside the part, or all outside. Returns false for any other. */
+        boolean tryAddUncut(StreamSpan part, LogEntry.Segment segment) {
+            if (!segment.mayHaveRowsIn(part.from(), part.to())
+                    || !segment.streams().intersects(part.streams())) {
+                return true;
+            }
+            boolean isInside = part.from() <= segment.firstRowTime()
+                    && segment.rowsEnd() <= part.to()
+                    && (part.streams().equals(segment.streams())
+                            || segment.streams().stream().allMatch(part.streams()::get));
+            if (isInside) {
+                rowCount += segment.rowCount();
+                digest += segment.digest();
+            }
+            return isInside;
+        }
+    }
+}

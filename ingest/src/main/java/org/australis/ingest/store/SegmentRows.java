@@ -1,0 +1,32 @@
+package org.australis.ingest.store;
+
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.BatchCodec;
+import org.australis.ingest.log.EncodedEntry;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.state.StreamSpan;
+
+/**
+ * A segment with its rows.
+ *
+ * @param encoded the entry of {@code segment}
+ */
+public record SegmentRows(LogEntry.Segment segment, Batch rows, EncodedEntry encoded) {
+    public static SegmentRows encode(LogEntry.Segment segment, Batch rows) {
+        return new SegmentRows(segment, rows, EncodedEntry.encode(segment, BatchCodec.encode(rows)));
+    }
+
+    /** Decodes an entry, which must be a segment. */
+    public static SegmentRows decode(EncodedEntry encoded) {
+        return new SegmentRows((LogEntry.Segment) encoded.entry(), encoded.decodeRows(), encoded);
+    }
+
+    /** Returns the segment that consists of one part of this one. */
+    public SegmentRows cut(StreamSpan part, StreamColumns columns) {
+        if (part.equalsExtentOf(segment)) {
+            return this;
+        }
+        Batch partRows = columns.selectRows(segment, rows, part);
+        return encode(LogEntry.Segment.describe(part.streams(), part.from(), part.to(), partRows), partRows);
+    }
+}

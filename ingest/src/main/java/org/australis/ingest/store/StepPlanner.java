@@ -1,0 +1,94 @@
+package org.australis.ingest.store;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.LogEntry;
+
+/**
+ * Divides a span into steps of bounded row count. Of the times up to which a step may go, it takes the one with the
+ * most trailing zero bits and moves it to a segment edge. Readers that start at different times therefore soon end
+ * their steps at the same times.
+ */
+final class StepPlanner {
+    private StepPlanner() {}
+
+    /** {@code segments} are those that may have rows in {@code [from, limit)}. */
+    static long findStepEnd(List<LogEntry.Segment> segments, long from, long limit, int maxRowCount) {
+        if (estimateRowCount(segments, from, limit) <= maxRowCount) {
+            return limit;
+        }
+        List<LogEntry.Segment> nearSegments = selectNearSegments(segments, from, maxRowCount);
+        long start = Timestamps.END;
+        long high = Timestamps.BEGINNING;
+        for (LogEntry.Segment segment : nearSegments) {
+            start = Math.min(start, Math.max(from, segment.firstRowTime()));
+            high = Math.max(high, Math.min(limit, segment.rowsEnd()));
+        }
+        long bound = start + 1;
+        while (bound < high) {
+            long middle = bound + ((high - bound + 1) >>> 1);
+            if (estimateRowCount(nearSegments, from, middle) <= maxRowCount) {
+                bound = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return moveToEdge(nearSegments, start, findMostAlignedTime(start, bound), bound);
+    }
+
+    /** Returns the segments that begin before the time by which {@code rowCount} rows have certainly passed. */
+    private static List<LogEntry.Segment> selectNearSegments(List<LogEntry.Segment> segments, long from, int rowCount) {
+        List<LogEntry.Segment> sorted = new ArrayList<>(segments);
+        sorted.sort(Comparator.comparingLong(LogEntry.Segment::rowsEnd));
+        long passedCount = 0;
+        for (LogEntry.Segment segment : sorted) {
+            passedCount += segment.firstRowTime() >= from ? segment.rowCount() : 0;
+            if (passedCount > rowCount) {
+                return segments.stream()
+                        .filter(other -> other.firstRowTime() < segment.rowsEnd())
+                        .toList();
+            }
+        }
+        return segments;
+    }
+
+    /** Assumes that the rows of each segment are evenly spaced. */
+    private static double estimateRowCount(List<LogEntry.Segment> segments, long from, long to) {
+        double rowCount = 0;
+        for (LogEntry.Segment segment : segments) {
+            if (segment.mayHaveRowsIn(from, to)) {
+                double overlap = computeLength(Math.max(from, segment.firstRowTime()), Math.min(to, segment.rowsEnd()));
+                rowCount += segment.rowCount() * overlap / computeLength(segment.firstRowTime(), segment.rowsEnd());
+            }
+        }
+        return rowCount;
+    }
+
+    private static double computeLength(long from, long to) {
+        return to - from > 0 ? (double) (to - from) : (double) to - from;
+    }
+
+    /** Returns the time in {@code (from, to]} that has the most trailing zero bits. */
+    private static long findMostAlignedTime(long from, long to) {
+        return from < 0 && to >= 0 ? 0 : to & -Long.highestOneBit(from ^ to);
+    }
+
+    /** Returns the first edge in {@code [time, bound]}, else the last edge in {@code (from, time)}, else {@code time}. */
+    private static long moveToEdge(List<LogEntry.Segment> segments, long from, long time, long bound) {
+        long nextEdge = Timestamps.END;
+        long previousEdge = from;
+        for (LogEntry.Segment segment : segments) {
+            if (segment.to() >= time) {
+                nextEdge = Math.min(nextEdge, segment.to());
+            } else {
+                previousEdge = Math.max(previousEdge, segment.to());
+            }
+        }
+        if (nextEdge <= bound) {
+            return nextEdge;
+        }
+        return previousEdge > from ? previousEdge : time;
+    }
+}

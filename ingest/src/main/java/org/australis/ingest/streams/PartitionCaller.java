@@ -1,0 +1,95 @@
+package org.australis.ingest.streams;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.RpcMethod;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.HedgedCall;
+
+/** Calls the members of a partition until one answers, following changes of the replica set. */
+public final class PartitionCaller {
+    /** Long enough for a set change. */
+    public static final long COMMIT_TIMEOUT_NANOS = 10 * Timestamps.SECOND;
+
+    private static final long ROUND_TIMEOUT_NANOS = 2 * Timestamps.SECOND;
+
+    private final Endpoint endpoint;
+    private final Catalog catalog;
+
+    public PartitionCaller(Endpoint endpoint, Catalog catalog) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+    }
+
+    public static List<PartitionEntry> listPartitions(CatalogSnapshot snapshot, String table) {
+        return snapshot.list(PartitionEntry.KIND).stream()
+                .filter(entry -> entry.id().table().equals(table))
+                .toList();
+    }
+
+    public <Q, R> CompletableFuture<R> call(PartitionId id, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        CompletableFuture<R> result = new CompletableFuture<>();
+        startRound(id, method, request, endpoint.monotonicNanos() + timeoutNanos, result);
+        return result;
+    }
+
+    /** Commits the fence of a membership version in every partition of a table. */
+    public CompletableFuture<TableFence> commitFences(CatalogSnapshot snapshot, String table, long version) {
+        return Futures.collectAll(listPartitions(snapshot, table).stream()
+                        .map(entry -> call(
+                                entry.id(),
+                                StreamMethods.FENCE,
+                                new StreamMethods.FenceRequest(entry.id(), version),
+                                COMMIT_TIMEOUT_NANOS))
+                        .toList())
+                .thenApply(TableFence::new);
+    }
+
+    /** Describes each partition that has a member which answers within the timeout. The future does not fail. */
+    public CompletableFuture<List<StreamMethods.Description>> describePartitions(
+            List<PartitionEntry> partitions, boolean includeStreams, long timeoutNanos) {
+        return Futures.collectAll(partitions.stream()
+                        .map(entry -> call(
+                                        entry.id(),
+                                        StreamMethods.DESCRIBE,
+                                        new StreamMethods.DescribeRequest(entry.id(), includeStreams),
+                                        timeoutNanos)
+                                .thenApply(Optional::of)
+                                .exceptionally(_ -> Optional.empty()))
+                        .toList())
+                .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
+    }
+
+    private <Q, R> void startRound(
+            PartitionId id, RpcMethod<Q, R> method, Q request, long deadlineNanos, CompletableFuture<R> result) {
+        List<String> members =
+                catalog.getSnapshot().get(PartitionEntry.KIND, id.toString()).members();
+        long timeoutNanos = Math.min(ROUND_TIMEOUT_NANOS, deadlineNanos - endpoint.monotonicNanos());
+        Futures.addCallbacks(
+                HedgedCall.start(
+                        endpoint.scheduler(),
+                        members,
+                        endpoint.timeouts().failureTimeoutNanos(),
+                        timeoutNanos,
+                        node -> endpoint.rpc().call(node, method, request, ROUND_TIMEOUT_NANOS)),
+                result::complete,
+                error -> {
+                    if (error.code() != AustralisException.Code.UNAVAILABLE) {
+                        result.completeExceptionally(error);
+                    } else if (endpoint.monotonicNanos() < deadlineNanos) {
+                        startRound(id, method, request, deadlineNanos, result);
+                    } else {
+                        result.completeExceptionally(new AustralisException(
+                                error.code(), "ingest partition " + id + " is unavailable: " + error.getMessage()));
+                    }
+                });
+    }
+}

@@ -1,0 +1,219 @@
+package org.australis.ingest.streams;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.NewStream;
+import org.australis.ingest.StreamState;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.replication.Member;
+import org.australis.ingest.replication.Primary;
+import org.australis.ingest.state.Coverage;
+import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamProgress;
+import org.australis.ingest.state.StreamSpan;
+import org.australis.ingest.store.PartitionStore;
+import org.australis.protocol.admin.ClusterStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@link StreamMethods} on one member. */
+public final class StreamCoordinator {
+    private final Member member;
+    private final PartitionStore store;
+    private final IntPredicate isSourceConnected;
+    private final IntToLongFunction getRefusedTime;
+
+    public StreamCoordinator(Member member, IntPredicate isSourceConnected, IntToLongFunction getRefusedTime) {
+        this.getRefusedTime = getRefusedTime;
+        this.isSourceConnected = isSourceConnected;
+        this.member = member;
+        this.store = member.getStore();
+    }
+
+    public CompletableFuture<StreamMethods.Description> describe(StreamMethods.DescribeRequest request) {
+        PartitionState committed = store.getCommitted();
+        if (!member.isMember() || committed.getStreams().isEmpty()) {
+            throw createUnavailableError("the node has no copy");
+        }
+        long clockTime = member.getClocks().getMedianTime();
+        long syncNanos = member.getMaxSyncNanos();
+        List<ClusterStatus.StreamStatus> statuses = new ArrayList<>();
+        for (int index = 0;
+                request.includeStreams() && index < committed.getStreams().size();
+                index++) {
+            StreamProgress stream = committed.getStream(index);
+            TableEntry.Stream definition = stream.getDefinition();
+            statuses.add(new ClusterStatus.StreamStatus(
+                    request.id().table(),
+                    definition.name(),
+                    definition.site(),
+                    definition.region(),
+                    stream.getState().name().toLowerCase(Locale.ROOT),
+                    stream.getCoverage().getFrontier(),
+                    store.getView().getStreams().get(index).getLiveFrontier(),
+                    stream.getAbandonedSpans().toList(),
+                    stream.getCoverage().intersect(stream.getCoverage().getFrontier(), Timestamps.END),
+                    store.getView().getHoleIdleNanos(index),
+                    isSourceConnected.test(index),
+                    syncNanos,
+                    clockTime,
+                    getRefusedTime.applyAsLong(index)));
+        }
+        return CompletableFuture.completedFuture(new StreamMethods.Description(
+                SiteTimes.computeLatest(store.getLogged(), clockTime),
+                PauseFiller.findActiveTimes(store.getLogged(), clockTime),
+                statuses));
+    }
+
+    public CompletableFuture<StreamMethods.FenceResult> commitFence(StreamMethods.FenceRequest request) {
+        Primary primary = getPrimary();
+        if (findFence(request.membershipVersion()) == null) {
+            primary.append(new LogEntry.Fence(request.membershipVersion()));
+        }
+        PartitionState.Fence fence = Objects.requireNonNull(findFence(request.membershipVersion()));
+        PartitionState logged = store.getLogged();
+        List<StreamMethods.FencedStream> streams = new ArrayList<>();
+        for (StreamProgress stream : logged.getStreams()) {
+            // A consumer may have passed the fence's time before the fence, but not the stream's frontier.
+            long frontier = Math.min(
+                    stream.getCoverage().getFrontier(),
+                    Math.max(logged.getLatestTime(), stream.getDefinition().start()));
+            streams.add(new StreamMethods.FencedStream(
+                    stream.getDefinition(),
+                    fence.closedStreams().get(streams.size()),
+                    Math.max(fence.time(), frontier),
+                    stream.getRowsEnd()));
+        }
+        StreamMethods.FenceResult result = new StreamMethods.FenceResult(
+                SiteTimes.computeLatest(logged, member.getClocks().getMedianTime()), streams);
+        return primary.awaitCommit().thenApply(_ -> result);
+    }
+
+    public CompletableFuture<StreamMethods.CreateResult> createStreams(StreamMethods.CreateRequest request) {
+        Primary primary = getPrimary();
+        PartitionState logged = store.getLogged();
+        if (request.streams().stream().anyMatch(stream -> logged.findStreamIndex(stream.name()) >= 0)) {
+            List<TableEntry.Stream> existing =
+                    request.streams().stream().map(this::getCreatedStream).toList();
+            return primary.awaitCommit().thenApply(_ -> new StreamMethods.CreateResult(existing));
+        }
+        long minStart = findStreams(request.siblings()).stream()
+                .mapToLong(index -> logged.getStream(index).getCoverage().getFrontier())
+                .reduce(Timestamps.END, Math::min);
+        long clockTime = member.getClocks().getMedianTime();
+        SiteTimes latest = SiteTimes.computeLatest(logged, clockTime);
+        // Siblings that are closed or far ahead give no useful start. A fence finds the one that the other regions
+        // allow.
+        if (SiteTimes.isImplausible(minStart, clockTime)
+                || latest.isAllImplausible()
+                || findFence(request.membershipVersion() + 1) != null) {
+            return CompletableFuture.completedFuture(new StreamMethods.CreateResult(List.of()));
+        }
+        List<TableEntry.Stream> created = request.streams().stream()
+                .map(stream -> StreamDefinitions.resolveStream(
+                        stream, minStart, latest.resolveTime(), request.membershipVersion()))
+                .toList();
+        primary.append(new LogEntry.StreamCreation(created));
+        return primary.awaitCommit().thenApply(_ -> new StreamMethods.CreateResult(created));
+    }
+
+    public CompletableFuture<Boolean> changeState(StreamMethods.StateRequest request) {
+        if (request.state() != null) {
+            member.recordDemand();
+        }
+        Primary primary = getPrimary();
+        BitSet streams = findStreams(request.streams());
+        if (request.state() == StreamState.CLOSED) {
+            closeStreams(primary, store.getLogged(), streams);
+        } else if (request.state() != null) {
+            changePause(primary, streams, request.state() == StreamState.PAUSED);
+        }
+        return primary.awaitCommit();
+    }
+
+    static void closeStreams(Primary primary, PartitionState logged, BitSet streams) {
+        abandonHoles(primary, logged, streams);
+        PauseFiller.fillStreams(primary, logged, streams, Timestamps.END, false);
+    }
+
+    private static void abandonHoles(Primary primary, PartitionState logged, BitSet streams) {
+        for (StreamSpan hole : StreamSpan.collect(streams, index -> {
+            Coverage coverage = logged.getStream(index).getCoverage();
+            return coverage.findGaps(Timestamps.BEGINNING, coverage.getLastBoundary());
+        })) {
+            primary.append(LogEntry.Segment.createEmpty(hole.streams(), hole.from(), hole.to(), true));
+        }
+    }
+
+    /** Closed streams are left as they are, so that a site can be paused when some of its streams have ended. */
+    private void changePause(Primary primary, BitSet streams, boolean paused) {
+        PartitionState logged = store.getLogged();
+        BitSet closedStreams = logged.findStreams(StreamState.CLOSED);
+        int firstStream = streams.nextSetBit(0);
+        streams.andNot(closedStreams);
+        if (streams.isEmpty() && !paused) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "stream '" + logged.getStream(firstStream).getDefinition().name() + "' is closed");
+        }
+        streams.and(logged.findStreams(paused ? StreamState.ACTIVE : StreamState.PAUSED));
+        if (paused) {
+            abandonHoles(primary, logged, streams);
+        }
+        if (!streams.isEmpty()) {
+            primary.append(new LogEntry.PauseChange(streams, paused));
+        }
+    }
+
+    /** Returns the stream that an earlier attempt of the same request has created. */
+    private TableEntry.Stream getCreatedStream(NewStream stream) {
+        int index = store.getLogged().findStreamIndex(stream.name());
+        if (index < 0
+                || !store.getLogged().getStream(index).getDefinition().site().equals(stream.site())) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "another statement is creating streams of the same names in "
+                            + member.getEntry().id());
+        }
+        return store.getLogged().getStream(index).getDefinition();
+    }
+
+    private BitSet findStreams(List<String> names) {
+        BitSet streams = new BitSet();
+        for (String name : names) {
+            int index = store.getLogged().findStreamIndex(name);
+            if (index < 0) {
+                throw createUnavailableError("the log does not have stream '" + name + "' yet");
+            }
+            streams.set(index);
+        }
+        return streams;
+    }
+
+    private PartitionState.@Nullable Fence findFence(long minVersion) {
+        return store.getLogged().getFences().stream()
+                .filter(fence -> fence.membershipVersion() >= minVersion)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Primary getPrimary() {
+        Primary primary = member.getPrimary();
+        if (primary == null) {
+            throw createUnavailableError("the node is not the primary");
+        }
+        return primary;
+    }
+
+    private static AustralisException createUnavailableError(String cause) {
+        return new AustralisException(AustralisException.Code.UNAVAILABLE, cause);
+    }
+}

@@ -1,0 +1,68 @@
+package org.australis.ingest.streams;
+
+import java.util.List;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.ingest.NewStream;
+import org.australis.ingest.StreamState;
+import org.australis.protocol.RpcMethod;
+import org.australis.protocol.admin.ClusterStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The calls to the members of a partition. All are idempotent, and fail with UNAVAILABLE on the wrong member. */
+public final class StreamMethods {
+    /** Any member answers. */
+    public static final RpcMethod<DescribeRequest, Description> DESCRIBE =
+            new RpcMethod<>("ingest_describe", DescribeRequest.class, Description.class);
+
+    public static final RpcMethod<FenceRequest, FenceResult> FENCE =
+            new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
+    public static final RpcMethod<CreateRequest, CreateResult> CREATE =
+            new RpcMethod<>("ingest_create", CreateRequest.class, CreateResult.class);
+    public static final RpcMethod<StateRequest, Boolean> CHANGE_STATE =
+            new RpcMethod<>("ingest_change_state", StateRequest.class, Boolean.class);
+    /** Any holder answers. */
+    public static final RpcMethod<PartitionId, Boolean> FORCE_TRUST =
+            new RpcMethod<>("ingest_force_trust", PartitionId.class, Boolean.class);
+
+    private StreamMethods() {}
+
+    /** The request of {@link #DESCRIBE}. */
+    public record DescribeRequest(PartitionId id, boolean includeStreams) {}
+
+    /**
+     * One member's view of a partition.
+     *
+     * @param active what paused streams of other partitions follow; null if no stream is active
+     */
+    public record Description(SiteTimes latest, @Nullable SiteTimes active, List<ClusterStatus.StreamStatus> streams) {}
+
+    /** Commits a fence. */
+    public record FenceRequest(PartitionId id, long membershipVersion) {}
+
+    /** A committed fence, with the streams of the log. */
+    public record FenceResult(SiteTimes latest, List<FencedStream> streams) {}
+
+    /**
+     * A stream at a fence.
+     *
+     * @param limit unless the stream was closed, no consumer of it has stable output after this time until the fence is resolved
+     * @param rowsEnd a time after every row
+     */
+    public record FencedStream(TableEntry.Stream definition, boolean closed, long limit, long rowsEnd) {}
+
+    /**
+     * Creates streams without a fence.
+     *
+     * @param siblings streams that every scan which reads a new stream also reads. One of them must be unclosed.
+     */
+    public record CreateRequest(
+            PartitionId id, long membershipVersion, List<NewStream> streams, List<String> siblings) {}
+
+    /** The committed streams, or none if a fence is needed. */
+    public record CreateResult(List<TableEntry.Stream> streams) {}
+
+    /** Changes the state of streams. With no state, it only waits until their creation is committed. */
+    public record StateRequest(
+            PartitionId id, List<String> streams, @Nullable StreamState state) {}
+}

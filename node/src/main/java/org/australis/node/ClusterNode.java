@@ -1,0 +1,156 @@
+package org.australis.node;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.operations.NodeService;
+import org.australis.catalog.operations.ReplicaReport;
+import org.australis.catalog.placement.LatencyMonitor;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.catalog.placement.ReplicaReplacer;
+import org.australis.catalog.raft.CatalogVoter;
+import org.australis.catalog.security.TokenService;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.storage.FileFormats;
+import org.australis.dataflow.FragmentHost;
+import org.australis.dataflow.lane.WorkMeter;
+import org.australis.ingest.IngestService;
+import org.australis.ingest.StreamAdministration;
+import org.australis.node.admin.AdminService;
+import org.australis.node.admin.QueryRecoverer;
+import org.australis.node.admin.RecordRecomputer;
+import org.australis.node.admin.StatusService;
+import org.australis.node.admin.VersionCleaner;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.transport.Endpoint;
+import org.australis.transport.session.LinkStatistics;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles the services of one node on its endpoint. Use it on the event loop. */
+public final class ClusterNode {
+    private static final List<String> STORAGE_DIRECTORIES = List.of("catalog", "ingest", "fragments");
+
+    private final Endpoint endpoint;
+    private final LongSupplier heapUsedBytes;
+    private final ReplicatedCatalog catalog;
+    private final RegionTopology topology;
+    private final IngestService ingest;
+    private final FragmentHost fragments;
+
+    /** Creates a node that reports no heap use, which keeps a simulation deterministic. */
+    public ClusterNode(Endpoint endpoint) {
+        this(endpoint, () -> 0);
+    }
+
+    /** Reads the node's copy of the catalog from its storage. */
+    public ClusterNode(Endpoint endpoint, LongSupplier heapUsedBytes) {
+        STORAGE_DIRECTORIES.forEach(directory -> FileFormats.requireReadable(endpoint.storage(), directory));
+        this.endpoint = endpoint;
+        this.heapUsedBytes = heapUsedBytes;
+        this.catalog = new ReplicatedCatalog(endpoint);
+        this.topology = new RegionTopology(endpoint.config(), catalog);
+        this.ingest = new IngestService(endpoint, catalog, topology);
+        this.fragments = new FragmentHost(
+                endpoint, catalog, ingest, new RecordRecomputer(endpoint.scheduler(), catalog)::requestRecomputation);
+    }
+
+    /** Recovers the rest of the node's state and starts serving. Call it once. */
+    public void start() {
+        CatalogVoter voter = endpoint.config().catalogVoters().contains(endpoint.name())
+                ? new CatalogVoter(endpoint, catalog)
+                : null;
+        if (voter != null) {
+            voter.start();
+        }
+        new NodeService(endpoint, catalog, voter, () -> createReplicaReport(voter != null && voter.isVoting())).start();
+        new TokenService(endpoint, catalog).start();
+        catalog.start(this::listVotersByDistance);
+        ingest.start();
+        fragments.start();
+        StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
+        new AdminService(endpoint, catalog, streams).start();
+        StatusService status = new StatusService(
+                endpoint,
+                catalog,
+                streams,
+                fragments::listStatuses,
+                fragments::isOverloaded,
+                heapUsedBytes,
+                () -> describeCatalogProblem(voter));
+        status.start();
+        new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
+        if (voter != null) {
+            new VersionCleaner(
+                            endpoint.scheduler(),
+                            endpoint.environment().clock(),
+                            catalog,
+                            status::fetchFragmentStatuses)
+                    .start();
+            new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
+        }
+        new LatencyMonitor(endpoint, catalog).start();
+    }
+
+    public boolean isReady() {
+        return describeUnreadiness().isEmpty();
+    }
+
+    /** Returns why the node cannot serve clients, or empty. */
+    public String describeUnreadiness() {
+        if (endpoint.authenticator().isOwnNodeRemoved()) {
+            return "the node has been removed from the cluster";
+        }
+        return catalog.getSnapshot().getVersion() > 0
+                ? catalog.getDivergence()
+                : "the node has no copy of the catalog yet";
+    }
+
+    /** Completes when this node first runs or reads a scan. */
+    public CompletableFuture<Void> awaitFirstScan() {
+        return fragments.awaitFirstScan();
+    }
+
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
+    public LinkStatistics getLinkStatistics() {
+        return endpoint.messenger().getStatistics();
+    }
+
+    /** Returns the status of the replicas on this node. */
+    public List<ClusterStatus.FragmentStatus> listFragmentStatuses() {
+        return fragments.listStatuses();
+    }
+
+    private String describeCatalogProblem(@Nullable CatalogVoter voter) {
+        return voter == null || !catalog.getDivergence().isEmpty() ? catalog.getDivergence() : voter.describeWait();
+    }
+
+    public List<WorkMeter.Total> listWorkTotals() {
+        return fragments.getWorkMeter().listTotals();
+    }
+
+    public void setStepListener(Consumer<WorkMeter.Step> listener) {
+        fragments.getWorkMeter().setStepListener(listener);
+    }
+
+    private ReplicaReport createReplicaReport(boolean isVoting) {
+        return new ReplicaReport(
+                isVoting && catalog.isAvailable(), ingest.listCurrentPartitions(), fragments.listStatuses());
+    }
+
+    private List<String> listVotersByDistance() {
+        ClusterConfig config = endpoint.config();
+        List<String> regions = topology.listRegionsByDistance(endpoint.region());
+        return config.catalogVoters().stream()
+                .sorted(Comparator.comparingInt(voter -> voter.equals(endpoint.name())
+                        ? -1
+                        : regions.indexOf(config.getNode(voter).region())))
+                .toList();
+    }
+}

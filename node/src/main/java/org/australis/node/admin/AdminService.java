@@ -1,0 +1,216 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TableIdentityEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Monotonicity;
+import org.australis.ingest.StreamAdministration;
+import org.australis.protocol.RpcMethod;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.NameRequest;
+import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.australis.protocol.admin.AdminMethods.ReferenceRows;
+import org.australis.protocol.admin.AdminMethods.SqlRequest;
+import org.australis.protocol.admin.AdminMethods.SqlResponse;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.admin.AdminMethods.TableDescription;
+import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.StatementParser;
+import org.australis.transport.Endpoint;
+import org.australis.transport.MemoryBudget;
+import org.australis.transport.rpc.HedgedCall;
+import org.australis.transport.rpc.RemoteScript;
+import org.australis.transport.rpc.Rpc;
+
+/**
+ * Serves SQL, descriptions and reference tables. A script that plans or changes the catalog runs on the coordinator: the
+ * first voter that is reachable and has a leader. So the planner is loaded on few nodes, and changes rarely conflict.
+ */
+public final class AdminService {
+    private static final RpcMethod<SqlRequest, SqlResponse> COORDINATE_SQL =
+            new RpcMethod<>("coordinate_sql", SqlRequest.class, SqlResponse.class);
+    private static final long COORDINATOR_HEDGE_NANOS = Timestamps.SECOND;
+
+    /** The text, the statements and the results of a script of short statements. */
+    private static final int SCRIPT_BYTES_PER_CHARACTER = 16;
+
+    private static final int REQUEST_OVERHEAD_BYTES = 16 << 10;
+
+    private final MemoryBudget budget = MemoryBudget.createHeapShare("the scripts and reference tables", 8);
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+    private final DraftCommitter committer;
+    private final ScriptRunner scriptRunner;
+
+    public AdminService(Endpoint endpoint, ReplicatedCatalog catalog, StreamAdministration streams) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.committer = new DraftCommitter(catalog, endpoint.scheduler());
+        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, streams);
+    }
+
+    public void start() {
+        Rpc rpc = endpoint.rpc();
+        rpc.register(
+                AdminMethods.PING,
+                ping -> CompletableFuture.completedFuture(new AdminMethods.PingResponse(catalog.isAvailable())));
+        RecentScripts scripts = new RecentScripts(endpoint.scheduler());
+        rpc.register(
+                AdminMethods.GET_SCRIPT_OUTCOME,
+                request -> CompletableFuture.completedFuture(scripts.getOutcome(request.requestId())));
+        rpc.register(
+                AdminMethods.EXECUTE_SQL,
+                request -> scripts.trackScript(request.requestId(), admitScript(request, this::executeSql)));
+        rpc.register(
+                COORDINATE_SQL,
+                request -> scripts.trackScript(
+                        request.requestId(),
+                        admitScript(request, _ -> parseScript(request).thenCompose(scriptRunner::runScript))));
+        rpc.register(AdminMethods.DESCRIBE_TABLE, this::describeTable);
+        rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
+        rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
+        rpc.register(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
+    }
+
+    private CompletableFuture<SqlResponse> admitScript(
+            SqlRequest request, Function<SqlRequest, CompletableFuture<SqlResponse>> runner) {
+        return budget.runWithBytes(
+                REQUEST_OVERHEAD_BYTES
+                        + (long) SCRIPT_BYTES_PER_CHARACTER * request.sql().length(),
+                () -> runner.apply(request));
+    }
+
+    private CompletableFuture<SqlResponse> executeSql(SqlRequest request) {
+        return parseScript(request)
+                .thenCompose(statements -> statements.stream().noneMatch(ScriptRunner::needsCoordinator)
+                        ? scriptRunner.runScript(statements)
+                        : selectCoordinator()
+                                .thenCompose(coordinator -> coordinator.equals(endpoint.name())
+                                        ? scriptRunner.runScript(statements)
+                                        : RemoteScript.execute(endpoint, coordinator, COORDINATE_SQL, request.sql())));
+    }
+
+    private CompletableFuture<List<Statement>> parseScript(SqlRequest request) {
+        return endpoint.scheduler().offload(() -> StatementParser.parseScript(request.sql()));
+    }
+
+    /** Falls back to this node, where the statements that need no leader still work. */
+    private CompletableFuture<String> selectCoordinator() {
+        // A ping on a dead connection fails after one session timeout, and its retry gets another.
+        long timeoutNanos = 2 * endpoint.timeouts().sessionTimeoutNanos();
+        return HedgedCall.start(
+                        endpoint.scheduler(),
+                        endpoint.config().catalogVoters(),
+                        COORDINATOR_HEDGE_NANOS,
+                        timeoutNanos,
+                        voter -> endpoint.rpc()
+                                .call(voter, AdminMethods.PING, new AdminMethods.Ping(), timeoutNanos)
+                                .thenApply(response -> {
+                                    if (!response.catalogAvailable()) {
+                                        throw new AustralisException(
+                                                AustralisException.Code.UNAVAILABLE,
+                                                "voter " + voter + " knows no catalog leader");
+                                    }
+                                    return voter;
+                                }))
+                .exceptionally(error -> endpoint.name());
+    }
+
+    private CompletableFuture<SqlResponse> loadReferenceTable(ReferenceRows request) {
+        // The request, its JSON form in the draft, and the compressed entry.
+        return budget.runWithBytes(
+                REQUEST_OVERHEAD_BYTES + 4L * request.batch().length,
+                () -> committer.commitDraft(
+                        draft -> endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft))));
+    }
+
+    private CompletableFuture<TableDescription> describeTable(NameRequest request) {
+        String name = request.name().toLowerCase(Locale.ROOT);
+        long requestNanos = endpoint.monotonicNanos();
+        return CatalogLookup.readSnapshotWith(catalog, TableEntry.KIND, name).thenApply(snapshot -> {
+            TableEntry table = snapshot.get(TableEntry.KIND, name);
+            Map<String, List<String>> membersByRegion = new TreeMap<>();
+            snapshot.list(PartitionEntry.KIND).stream()
+                    .filter(partition -> partition.id().table().equals(name))
+                    .forEach(partition -> membersByRegion.put(partition.id().region(), partition.members()));
+            return new TableDescription(
+                    table.definition(),
+                    table.streams().stream()
+                            .map(stream -> new StreamDescription(
+                                    stream.name(), stream.site(), stream.region(), stream.start()))
+                            .toList(),
+                    membersByRegion,
+                    endpoint.environment().clock().wallNanos(),
+                    !catalog.isSynchronizedSince(requestNanos),
+                    TableIdentityEntry.findCreationTime(snapshot, name));
+        });
+    }
+
+    private CompletableFuture<QueryDescription> describeQuery(NameRequest request) {
+        return readVersions(request)
+                .thenApply(versions -> describeVersion(
+                        versions.entries().getLast(),
+                        versions,
+                        versions.entries().getFirst().computeRecordStart()));
+    }
+
+    private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
+        return readVersions(request)
+                .thenApply(versions -> new AdminMethods.QueryVersions(
+                        versions.entries().stream()
+                                .map(version -> describeVersion(version, versions, version.computeRecordStart()))
+                                .toList(),
+                        listRecomputationIds(versions.entries())));
+    }
+
+    private static List<Long> listRecomputationIds(List<QueryEntry> versions) {
+        return IntStream.range(1, versions.size())
+                .filter(index -> versions.get(index)
+                        .plan()
+                        .equals(versions.get(index - 1).plan()))
+                .mapToObj(index -> versions.get(index).id())
+                .toList();
+    }
+
+    private record StoredVersions(List<QueryEntry> entries, QueryIdentityEntry identity) {}
+
+    private CompletableFuture<StoredVersions> readVersions(NameRequest request) {
+        String name = request.name().toLowerCase(Locale.ROOT);
+        return CatalogLookup.readSnapshotWith(catalog, QueryEntry.KIND, name).thenApply(snapshot -> {
+            QueryEntry query = snapshot.get(QueryEntry.KIND, name);
+            if (query.span().to() != Timestamps.END) {
+                throw AustralisException.invalid("'" + name + "' is a replaced version; use the name before the '@'");
+            }
+            return new StoredVersions(
+                    query.listVersions(snapshot), QueryIdentityEntry.resolveIdentity(snapshot, query));
+        });
+    }
+
+    /** The first version's schema admits the rows of all later ones. */
+    private static QueryDescription describeVersion(QueryEntry query, StoredVersions versions, long start) {
+        return new QueryDescription(
+                query.id(),
+                versions.entries().getLast().name(),
+                versions.entries().getFirst().plan().schema(),
+                query.keyColumns(),
+                start,
+                query.maxDelayNanos(),
+                Monotonicity.isMonotonic(query.plan()),
+                query.stages().size() - 1,
+                query.listOutputNodes(),
+                versions.identity().firstId(),
+                versions.identity().keyTolerances());
+    }
+}

@@ -1,0 +1,109 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import java.util.Objects;
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.CatalogState;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.SchemaEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.schema.TableDefinition;
+import org.australis.sql.catalog.SqlCatalog;
+import org.jspecify.annotations.Nullable;
+
+/** Changes to tables, views and queries that will be submitted as one transaction. Reads see the earlier changes. */
+final class CatalogDraft implements SqlCatalog {
+    private final CatalogState baseState;
+    private final Transaction transaction = Transaction.create();
+    private CatalogState state;
+    private long lastQueryId;
+
+    CatalogDraft(CatalogState baseState) {
+        this.baseState = baseState;
+        this.state = baseState;
+        SchemaEntry schema = baseState.find(SchemaEntry.KIND, SchemaEntry.NAME);
+        this.lastQueryId = schema == null ? 0 : schema.lastQueryId();
+    }
+
+    CatalogSnapshot getSnapshot() {
+        return state;
+    }
+
+    long getNextQueryId() {
+        return lastQueryId + 1;
+    }
+
+    long allocateQueryId() {
+        return ++lastQueryId;
+    }
+
+    <T> void putEntry(CatalogKind<T> kind, String name, T value) {
+        Transaction change = Transaction.create();
+        change.put(kind, name, value);
+        if (state.getEntryVersion(kind, name) == 0) {
+            CatalogLimits.checkNewEntry(Objects.requireNonNull(state.apply(change)), kind, name);
+        }
+        applyChange(kind, name, change);
+    }
+
+    /** Puts a small entry that belongs to one just put. It checks no limit, so that the statement applies completely. */
+    <T> void putCompanionEntry(CatalogKind<T> kind, String name, T value) {
+        Transaction change = Transaction.create();
+        change.put(kind, name, value);
+        applyChange(kind, name, change);
+    }
+
+    void deleteEntry(CatalogKind<?> kind, String name) {
+        Transaction change = Transaction.create();
+        change.delete(kind, name);
+        applyChange(kind, name, change);
+    }
+
+    /** Lets the failed replicas of a query's version run again. Returns the number of deleted entries. */
+    int deleteFailures(QueryEntry version) {
+        List<FailureEntry> entries = QueryFailures.read(state, version).entries();
+        entries.forEach(entry -> deleteEntry(FailureEntry.KIND, entry.toName()));
+        return entries.size();
+    }
+
+    /** Makes the transaction fail if an entry that the draft only reads has changed meanwhile. */
+    void requireUnchanged(CatalogKind<?> kind, String name) {
+        transaction.requireUnchanged(baseState, kind, name);
+    }
+
+    boolean isEmpty() {
+        return transaction.puts().isEmpty() && transaction.deletes().isEmpty();
+    }
+
+    /** Returns the transaction. It fails if a changed entry, or any table, view or query, has changed meanwhile. */
+    Transaction createTransaction() {
+        transaction.requireUnchanged(baseState, SchemaEntry.KIND, SchemaEntry.NAME);
+        transaction.put(SchemaEntry.KIND, SchemaEntry.NAME, new SchemaEntry(lastQueryId));
+        return transaction;
+    }
+
+    @Override
+    public @Nullable TableDefinition findTable(String name) {
+        TableEntry table = state.find(TableEntry.KIND, name);
+        return table == null ? null : table.definition();
+    }
+
+    @Override
+    public @Nullable String findViewText(String name) {
+        ViewEntry view = state.find(ViewEntry.KIND, name);
+        return view == null ? null : view.sql();
+    }
+
+    private void applyChange(CatalogKind<?> kind, String name, Transaction change) {
+        state = Objects.requireNonNull(state.apply(change));
+        transaction.requireUnchanged(baseState, kind, name);
+        transaction.puts().remove(kind.toKey(name));
+        transaction.puts().putAll(change.puts());
+        transaction.deletes().addAll(change.deletes());
+    }
+}

@@ -1,0 +1,43 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.Blocker;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.source.Hole;
+
+/** Tells a hole that no source fills from a backlog that is being transferred. */
+final class HoleDiagnosis {
+    /** Exceeds the 3 s by which a source delays its backlog after a long outage. */
+    private static final long MIN_IDLE_NANOS = 5 * Timestamps.SECOND;
+
+    private HoleDiagnosis() {}
+
+    /** Call it only if no fault of a node, disk or link explains the hole. */
+    static Optional<Blocker> findBlocker(MissingInput input, Map<PartitionId, List<StreamStatus>> streamsByPartition) {
+        List<StreamStatus> blockingStreams =
+                streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of()).stream()
+                        .filter(stream -> !stream.laterSpans().isEmpty() && stream.holeIdleNanos() >= MIN_IDLE_NANOS)
+                        .filter(stream -> input.sites().isEmpty()
+                                || input.sites().contains(stream.site().isEmpty() ? stream.name() : stream.site()))
+                        .toList();
+        return blockingStreams.stream().findFirst().map(first -> {
+            long streamCount = blockingStreams.stream()
+                    .filter(stream -> stream.committedFrontier() == first.committedFrontier())
+                    .count();
+            return new Blocker(
+                    input,
+                    Blocker.Cause.HOLE,
+                    "no source is sending "
+                            + new Hole(
+                                    first.name(),
+                                    (int) streamCount,
+                                    first.listHoles().getFirst())
+                            + "; resend it with ingest --resume, or abandon it with PAUSE and RESUME");
+        });
+    }
+}

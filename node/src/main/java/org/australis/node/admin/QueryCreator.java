@@ -1,0 +1,138 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import java.util.Set;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.placement.PlacementOptions;
+import org.australis.catalog.placement.QueryPlacer;
+import org.australis.catalog.placement.ScanStreams;
+import org.australis.core.AustralisException;
+import org.australis.core.AustralisException.Code;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.schema.KeyTolerance;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.sql.QueryPlanner;
+import org.australis.sql.statement.QueryOptions;
+import org.australis.sql.statement.StartOption;
+import org.australis.sql.statement.Statement;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and places queries against a draft. It runs outside the event loop. */
+final class QueryCreator {
+    private final CatalogDraft draft;
+    private final ClusterConfig config;
+    private final Set<String> unreachableNodes;
+    private @Nullable QueryPlacer placer;
+
+    QueryCreator(CatalogDraft draft, ClusterConfig config, Set<String> unreachableNodes) {
+        this.draft = draft;
+        this.config = config;
+        this.unreachableNodes = unreachableNodes;
+    }
+
+    /** Adds the query to the draft, and returns the statement's message. */
+    String createQuery(Statement.CreateQuery statement, InputTimes inputTimes) {
+        String name = statement.name();
+        QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, name);
+        if (existing != null) {
+            throw statement
+                    .position()
+                    .createError(
+                            Code.CONFLICT,
+                            existing.dropped()
+                                    ? "the record of a dropped query named '" + name
+                                            + "' is still kept; run DROP QUERY " + name + " PURGE first"
+                                    : "a query named '" + name + "' already exists");
+        }
+        QueryEntry query = planQuery(statement, statement.options().start(), inputTimes);
+        statement.position().locateErrors(() -> {
+            draft.putEntry(QueryEntry.KIND, name, query);
+            List<KeyTolerance> tolerances =
+                    statement.options().resolveKeyTolerances(query.plan().schema());
+            if (!tolerances.isEmpty()) {
+                draft.putEntry(QueryIdentityEntry.KIND, name, new QueryIdentityEntry(query.id(), tolerances));
+            }
+            return query;
+        });
+        return "created query " + name + " with start " + Timestamps.format(query.start());
+    }
+
+    /** Plans the successor of {@code oldVersion}. Its start is the earliest that the input and the statement allow. */
+    QueryEntry planReplacement(Statement.CreateQuery statement, QueryEntry oldVersion) {
+        StartOption start = statement.options().start();
+        QueryEntry query = planQuery(
+                statement, start instanceof StartOption.At ? start : new StartOption.Earliest(), new InputTimes());
+        return statement.position().locateErrors(() -> {
+            VersionPlanner.requireCompatibleResult(oldVersion, query);
+            if (!QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), oldVersion)
+                    .keyTolerances()
+                    .equals(statement
+                            .options()
+                            .resolveKeyTolerances(query.plan().schema()))) {
+                throw AustralisException.invalid("query " + oldVersion.name()
+                        + " has other WITHIN tolerances in its key; its replacement needs the same option key");
+            }
+            return query;
+        });
+    }
+
+    private QueryEntry planQuery(Statement.CreateQuery statement, StartOption startOption, InputTimes inputTimes) {
+        QueryOptions options = statement.options();
+        QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
+        List<Integer> keyColumns = options.resolveKeyColumns(plan.schema());
+        return statement.position().locateErrors(() -> {
+            requireLoadedReferenceTables(plan);
+            long start = inputTimes.resolveStart(startOption, plan, draft);
+            QueryPlacer.Assignment assignment = placeQuery(plan, options);
+            return new QueryEntry(
+                    draft.allocateQueryId(),
+                    statement.name(),
+                    statement.select().text(),
+                    plan,
+                    keyColumns,
+                    start,
+                    options.maxDelayNanos(),
+                    options.retentionNanos(),
+                    false,
+                    assignment.scans(),
+                    assignment.stages());
+        });
+    }
+
+    /** Describes the query as it would be created now. */
+    List<String> explainSelect(Statement.ExplainSelect statement) {
+        QueryOptions options = statement.options();
+        QueryPlan plan = QueryPlanner.plan(statement.select(), draft, options.plannerOptions());
+        QueryPlacer.Assignment assignment = statement.position().locateErrors(() -> placeQuery(plan, options));
+        return QueryExplainer.describePlacement(plan, assignment, options.maxDelayNanos(), draft.getSnapshot());
+    }
+
+    private QueryPlacer.Assignment placeQuery(QueryPlan plan, QueryOptions options) {
+        if (placer == null) {
+            placer = new QueryPlacer(config, draft.getSnapshot(), unreachableNodes);
+        }
+        return placer.placeQuery(
+                draft.getNextQueryId(),
+                plan,
+                new PlacementOptions(
+                        options.maxDelayNanos(),
+                        options.replicaCount(),
+                        options.regions(),
+                        options.plannerOptions().placement()),
+                plan.scans().stream()
+                        .map(scan -> ScanStreams.resolve(scan, draft.getSnapshot()))
+                        .toList());
+    }
+
+    private void requireLoadedReferenceTables(QueryPlan plan) {
+        for (String table : plan.referenceTables()) {
+            if (draft.getSnapshot().getEntryVersion(ReferenceTableEntry.KIND, table) == 0) {
+                throw AustralisException.invalid("reference table '" + table
+                        + "' is not loaded; load it with 'australis ingest " + table + " FILE' before a query uses it");
+            }
+        }
+    }
+}

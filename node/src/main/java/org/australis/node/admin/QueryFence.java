@@ -1,0 +1,104 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.streams.PartitionCaller;
+import org.australis.ingest.streams.TableFence;
+
+/**
+ * A fence in every partition of a query's tables. A replica passes it only with a catalog that has resolved it, so the
+ * transaction that resolves it can end the query's output at or after {@link #computeBoundary}.
+ *
+ * @param tables the entries that resolve the fence
+ */
+record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable) {
+    /** If the caller does not resolve the fence, the primaries do so after a timeout. */
+    static CompletableFuture<QueryFence> commitFence(
+            PartitionCaller caller, CatalogSnapshot snapshot, QueryEntry query) {
+        List<TableEntry> tables = listResolvedTables(snapshot, query);
+        return Futures.collectAll(tables.stream()
+                        .map(table ->
+                                caller.commitFences(snapshot, table.definition().name(), table.membershipVersion()))
+                        .toList())
+                .thenApply(fencesByTable -> {
+                    Map<String, TableFence> fences = new TreeMap<>();
+                    for (int index = 0; index < tables.size(); index++) {
+                        fences.put(tables.get(index).definition().name(), fencesByTable.get(index));
+                    }
+                    return new QueryFence(tables, fences);
+                });
+    }
+
+    /** Returns the query's tables at their next membership version. */
+    static List<TableEntry> listResolvedTables(CatalogSnapshot snapshot, QueryEntry query) {
+        return streamFencedScans(query)
+                .mapToObj(scan -> query.plan().scans().get(scan).table())
+                .distinct()
+                .map(name -> snapshot.get(TableEntry.KIND, name))
+                .map(table -> new TableEntry(table.definition(), table.membershipVersion() + 1, table.streams()))
+                .toList();
+    }
+
+    /** Returns whether a scan matches no stream, which has kept the query from producing any stable output. */
+    static boolean hasEmptyScan(CatalogSnapshot snapshot, QueryEntry query) {
+        return IntStream.range(0, query.scans().size())
+                .anyMatch(scan -> listStreamNames(snapshot, query, scan).isEmpty());
+    }
+
+    /** Returns whether the fence limits the query's output. It does not if all streams were closed before it. */
+    boolean limitsQuery(CatalogSnapshot snapshot, QueryEntry query) {
+        return streamFencedScans(query)
+                .anyMatch(scan -> !Set.copyOf(getFence(query, scan).listClosedNames())
+                        .containsAll(listStreamNames(snapshot, query, scan)));
+    }
+
+    /** Returns the latest time of the tables, or a later one that the query's stable output may have reached. */
+    long computeBoundary(CatalogSnapshot snapshot, QueryEntry query) {
+        long outputLimit = streamFencedScans(query)
+                .boxed()
+                .flatMapToLong(scan -> {
+                    Set<String> names = Set.copyOf(listStreamNames(snapshot, query, scan));
+                    return getFence(query, scan).findOutputLimit(stream -> names.contains(stream.name())).stream();
+                })
+                .min()
+                .orElse(Timestamps.BEGINNING);
+        return fencesByTable.values().stream()
+                .mapToLong(TableFence::resolveLatestTime)
+                .reduce(outputLimit, Math::max);
+    }
+
+    private TableFence getFence(QueryEntry query, int scan) {
+        return Objects.requireNonNull(
+                fencesByTable.get(query.plan().scans().get(scan).table()));
+    }
+
+    /** The right side of a temporal join can be dated far ahead, and the left side limits the output without it. */
+    private static IntStream streamFencedScans(QueryEntry query) {
+        return IntStream.range(0, query.scans().size())
+                .filter(scan -> !query.plan().readsVersions(new QueryPlan.StageInput(true, scan)));
+    }
+
+    private static List<String> listStreamNames(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
+        QueryPlan.Scan scan = query.plan().scans().get(scanIndex);
+        TableEntry table = snapshot.get(TableEntry.KIND, scan.table());
+        StreamMatcher matcher = StreamMatcher.compile(table.definition(), scan.streamPredicate());
+        return table.streams().stream()
+                .filter(stream -> stream.membershipVersion()
+                                <= query.scans().get(scanIndex).lastMembershipVersion()
+                        && matcher.matches(stream.name(), stream.site()))
+                .map(TableEntry.Stream::name)
+                .toList();
+    }
+}

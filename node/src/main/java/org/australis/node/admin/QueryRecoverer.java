@@ -1,0 +1,172 @@
+package org.australis.node.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.placement.NodeProbe;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.sql.statement.StartOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Recomputes a query of which one fragment has lost the state of all replicas. A new version with the same plan continues
+ * from the end of the surviving record. Its output equals that of the old version, so it needs no fence. Where the input
+ * has been trimmed, it begins later, and the gap is an error for subscribers. Also deletes obsolete failure entries.
+ */
+public final class QueryRecoverer {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryRecoverer.class);
+
+    private final Scheduler scheduler;
+    private final ReplicatedCatalog catalog;
+    private final DraftCommitter committer;
+    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
+    private boolean isRunning;
+
+    /** {@code statusFetcher} returns the fragments of a node. */
+    public QueryRecoverer(
+            Scheduler scheduler,
+            ReplicatedCatalog catalog,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.statusFetcher = statusFetcher;
+        committer = new DraftCommitter(catalog, scheduler);
+    }
+
+    /** Starts the recoverer. Every voter runs one, and only the first change of each round commits. */
+    public void start() {
+        catalog.addListener(_ -> runRound());
+        runRound();
+    }
+
+    private void runRound() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        if (isRunning
+                || snapshot.list(FailureEntry.KIND).isEmpty()
+                || (findLostVersion(snapshot) == null
+                        && listObsoleteEntries(snapshot).isEmpty())) {
+            return;
+        }
+        isRunning = true;
+        Futures.addCallbacks(committer.commitDraft(this::editDraft), _ -> finishRound(), error -> {
+            LOG.debug("Cannot recover a query: {}", error.getMessage());
+            scheduler.schedule(NodeProbe.TIMEOUT_NANOS, this::finishRound);
+        });
+    }
+
+    private void finishRound() {
+        isRunning = false;
+        runRound();
+    }
+
+    private CompletableFuture<Boolean> editDraft(CatalogDraft draft) {
+        listObsoleteEntries(draft.getSnapshot()).forEach(entry -> draft.deleteEntry(FailureEntry.KIND, entry.toName()));
+        QueryEntry version = findLostVersion(draft.getSnapshot());
+        if (version == null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        if (version.span().to() != Timestamps.END) {
+            draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
+            return CompletableFuture.completedFuture(true);
+        }
+        return RecordReplicas.fetchStatuses(version, statusFetcher).thenApply(outputs -> {
+            recomputeQuery(
+                    draft,
+                    version,
+                    outputs.stream()
+                            .mapToLong(FragmentStatus::checkpointTime)
+                            .reduce(version.computeRecordStart(), Math::max));
+            return true;
+        });
+    }
+
+    private static void recomputeQuery(CatalogDraft draft, QueryEntry version, long recordEnd) {
+        List<FailureEntry> failures =
+                QueryFailures.read(draft.getSnapshot(), version).listReplicaFailures();
+        long retainedFrom =
+                failures.stream().mapToLong(FailureEntry::retainedFrom).reduce(Timestamps.BEGINNING, Math::max);
+        long earliestStart = Math.max(
+                new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft),
+                Timestamps.add(retainedFrom, version.plan().startLookback()));
+        if (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan())) {
+            String reason = "query " + version.name() + " failed: every replica of a stage has lost its state, which"
+                    + " cannot be recomputed because input before " + Timestamps.format(earliestStart)
+                    + " is trimmed; run CREATE OR REPLACE QUERY to continue from the present";
+            failures.forEach(entry -> draft.putEntry(
+                    FailureEntry.KIND,
+                    entry.toName(),
+                    entry.withCause(FailureEntry.Cause.STATE_UNRECOVERABLE, reason)));
+            return;
+        }
+        long boundary = VersionPlanner.putVersions(
+                draft, version.markDropped(), createSuccessor(draft, version, earliestStart), recordEnd);
+        LOG.warn(
+                "Recomputing query {} from {}, after the loss of a stage's state",
+                version.name(),
+                Timestamps.format(boundary));
+    }
+
+    /** Returns a candidate for {@link VersionPlanner#putVersions} with the plan and placement of {@code version}. */
+    static QueryEntry createSuccessor(CatalogDraft draft, QueryEntry version, long earliestStart) {
+        return new QueryEntry(
+                draft.allocateQueryId(),
+                version.name(),
+                version.sql(),
+                version.plan(),
+                version.keyColumns(),
+                earliestStart,
+                version.maxDelayNanos(),
+                version.retentionNanos(),
+                false,
+                version.scans(),
+                removeAddedReplicas(draft.getSnapshot(), version).stages());
+    }
+
+    /** Returns the version without the extra replicas of its unfinished replacements. */
+    private static QueryEntry removeAddedReplicas(CatalogSnapshot snapshot, QueryEntry version) {
+        QueryEntry result = version;
+        for (ReplacementEntry entry : snapshot.list(ReplacementEntry.KIND)) {
+            if (entry.queryId() == version.id()) {
+                List<String> replicas = new ArrayList<>(version.listReplicas(entry.stage(), entry.partition()));
+                replicas.remove(entry.newNode());
+                result = result.replaceReplicas(entry.stage(), entry.partition(), replicas);
+            }
+        }
+        return result;
+    }
+
+    private static @Nullable QueryEntry findLostVersion(CatalogSnapshot snapshot) {
+        for (QueryEntry version : snapshot.list(QueryEntry.KIND)) {
+            FailureEntry failure = QueryFailures.read(snapshot, version).findQueryFailure();
+            if (!version.dropped() && failure != null && failure.cause() == FailureEntry.Cause.STATE_LOST) {
+                return version;
+            }
+        }
+        return null;
+    }
+
+    /** An evicted node's entry stays while its fragment needs another node, so that it is not chosen again. */
+    private static List<FailureEntry> listObsoleteEntries(CatalogSnapshot snapshot) {
+        List<FailureEntry> obsolete = new ArrayList<>(snapshot.list(FailureEntry.KIND));
+        for (QueryEntry version : snapshot.list(QueryEntry.KIND)) {
+            for (FailureEntry failure : QueryFailures.read(snapshot, version).listReplicaFailures()) {
+                obsolete.removeIf(entry -> !version.dropped()
+                        && entry.queryId() == version.id()
+                        && entry.isOfFragment(failure.stage(), failure.partition()));
+            }
+        }
+        return obsolete;
+    }
+}

@@ -1,0 +1,170 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.ReferenceTableEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TableIdentityEntry;
+import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.AustralisException.Code;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.sql.QueryPlanner;
+import org.australis.sql.ViewDescription;
+import org.australis.sql.statement.Statement;
+
+/** Applies the statements on tables and views, ALTER QUERY and DROP QUERY, to a draft. Each returns its message. */
+final class SchemaEditor {
+    private final CatalogDraft draft;
+    private final long wallNanos;
+
+    SchemaEditor(CatalogDraft draft, long wallNanos) {
+        this.wallNanos = wallNanos;
+        this.draft = draft;
+    }
+
+    /** Applies a statement completely or not at all. */
+    String applyStatement(Statement statement) {
+        if (statement instanceof Statement.CreateView view) {
+            return createView(view);
+        }
+        return statement.position().locateErrors(() -> switch (statement) {
+            case Statement.CreateTable table -> createTable(table.definition());
+            case Statement.ResumeQuery resume -> resumeQuery(resume.name());
+            case Statement.AlterTable change -> alterTable(change);
+            case Statement.DropQuery drop -> dropQuery(drop);
+            case Statement.DropView drop -> dropView(drop);
+            case Statement.DropTable drop -> dropTable(drop);
+            default -> throw new IllegalArgumentException("not a schema change: " + statement);
+        });
+    }
+
+    private String createTable(TableDefinition definition) {
+        requireUnusedName(definition.name());
+        draft.putEntry(TableEntry.KIND, definition.name(), new TableEntry(definition, 0, List.of()));
+        draft.putCompanionEntry(TableIdentityEntry.KIND, definition.name(), new TableIdentityEntry(wallNanos));
+        return "created table " + definition.name();
+    }
+
+    private String alterTable(Statement.AlterTable change) {
+        TableEntry table = draft.getSnapshot().get(TableEntry.KIND, change.table());
+        if (table.definition().reference()) {
+            throw AustralisException.invalid("'" + change.table() + "' is a reference table, which has no event time");
+        }
+        draft.putEntry(
+                TableEntry.KIND,
+                change.table(),
+                new TableEntry(
+                        table.definition().withOptions(change.options()), table.membershipVersion(), table.streams()));
+        return "altered table " + change.table();
+    }
+
+    private String createView(Statement.CreateView view) {
+        // The planner's errors have their own, more exact position.
+        ViewDescription description = QueryPlanner.validateView(view.select(), draft);
+        return view.position().locateErrors(() -> {
+            requireUnusedName(view.name());
+            draft.putEntry(
+                    ViewEntry.KIND,
+                    view.name(),
+                    new ViewEntry(view.name(), view.select().text(), description.dependencies()));
+            return "created view " + view.name();
+        });
+    }
+
+    private String resumeQuery(String name) {
+        int failureCount = 0;
+        for (QueryEntry version : draft.getSnapshot().get(QueryEntry.KIND, name).listVersions(draft.getSnapshot())) {
+            failureCount += draft.deleteFailures(version);
+        }
+        return failureCount == 0 ? "query " + name + " has no failed replica" : "resumed query " + name;
+    }
+
+    private String dropQuery(Statement.DropQuery drop) {
+        QueryEntry query = draft.getSnapshot().find(QueryEntry.KIND, drop.name());
+        if (query == null) {
+            return reportAbsence(QueryEntry.KIND, drop.name(), drop.ifExists());
+        }
+        List<QueryEntry> versions = query.listVersions(draft.getSnapshot());
+        if (drop.purge()) {
+            for (QueryEntry version : versions) {
+                draft.deleteEntry(QueryEntry.KIND, version.name());
+                draft.deleteEntry(DrainEntry.KIND, Long.toString(version.id()));
+            }
+            draft.deleteEntry(QueryIdentityEntry.KIND, drop.name());
+            return "dropped query " + drop.name() + " and purged its record";
+        }
+        for (QueryEntry version : versions) {
+            if (!version.dropped()
+                    && QueryFailures.read(draft.getSnapshot(), version).findQueryFailure() == null) {
+                DrainEntry drain = new DrainEntry(version.id(), Timestamps.BEGINNING, false);
+                draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
+            }
+            draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
+        }
+        return "dropped query " + drop.name() + "; its record is kept";
+    }
+
+    private String dropView(Statement.DropView drop) {
+        if (draft.findViewText(drop.name()) == null) {
+            return reportAbsence(ViewEntry.KIND, drop.name(), drop.ifExists());
+        }
+        requireNoDependentView(drop.name());
+        draft.deleteEntry(ViewEntry.KIND, drop.name());
+        return "dropped view " + drop.name();
+    }
+
+    private String dropTable(Statement.DropTable drop) {
+        String name = drop.name();
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        TableEntry table = snapshot.find(TableEntry.KIND, name);
+        if (table == null) {
+            return reportAbsence(TableEntry.KIND, name, drop.ifExists());
+        }
+        if (!table.streams().isEmpty()) {
+            throw new AustralisException(Code.CONFLICT, "table '" + name + "' has streams, so it cannot be dropped");
+        }
+        requireNoDependentView(name);
+        for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
+            if (query.plan().referenceTables().contains(name)
+                    || query.plan().scans().stream()
+                            .anyMatch(scan -> scan.table().equals(name))) {
+                throw new AustralisException(
+                        Code.CONFLICT, "query '" + query.name() + "' reads '" + name + "'; drop it with PURGE first");
+            }
+        }
+        draft.deleteEntry(TableEntry.KIND, name);
+        draft.deleteEntry(TableIdentityEntry.KIND, name);
+        draft.deleteEntry(ReferenceTableEntry.KIND, name);
+        return "dropped table " + name;
+    }
+
+    private void requireUnusedName(String name) {
+        if (draft.findTable(name) != null || draft.findViewText(name) != null) {
+            throw new AustralisException(Code.CONFLICT, "a table or view named '" + name + "' already exists");
+        }
+    }
+
+    private void requireNoDependentView(String name) {
+        for (ViewEntry view : draft.getSnapshot().list(ViewEntry.KIND)) {
+            if (view.dependencies().contains(name)) {
+                throw new AustralisException(
+                        Code.CONFLICT, "view '" + view.name() + "' reads '" + name + "'; drop it first");
+            }
+        }
+    }
+
+    private static String reportAbsence(CatalogKind<?> kind, String name, boolean ifExists) {
+        AustralisException error = kind.createNotFoundError(name);
+        if (!ifExists) {
+            throw error;
+        }
+        return String.valueOf(error.getMessage());
+    }
+}

@@ -1,0 +1,191 @@
+package org.australis.node.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.catalog.CatalogState;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.StreamAdministration;
+import org.australis.protocol.admin.AdminMethods.SqlResponse;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.sql.statement.Statement;
+import org.australis.transport.Endpoint;
+
+/** Runs the statements of a script in order, up to the first error. Consecutive statements of one kind run as a group. */
+final class ScriptRunner {
+
+    private static final long MEASUREMENT_POLL_NANOS = 100 * Timestamps.MILLISECOND;
+
+    /** How long after start-up a placement waits for round trips. Later, a region that never answered counts as far. */
+    private static final long MEASUREMENT_TIMEOUT_NANOS = 20 * Timestamps.SECOND;
+
+    private static final long MAX_RESULT_BYTES = 16 << 20;
+    /** The plans of consecutive statements are held until they commit together. */
+    private static final int MAX_SCHEMA_CHANGE_COUNT = 2_000;
+
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+    private final RegionTopology topology;
+    private final ListingAdmission listingAdmission;
+    private final SchemaStatements schemaStatements;
+    private final StreamStatements streamStatements;
+    private final long measurementDeadlineNanos;
+
+    ScriptRunner(Endpoint endpoint, ReplicatedCatalog catalog, DraftCommitter committer, StreamAdministration streams) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.listingAdmission = new ListingAdmission(catalog, "the scripts with SHOW");
+        this.topology = new RegionTopology(endpoint.config(), catalog);
+        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams);
+        this.streamStatements = new StreamStatements(endpoint.config(), streams);
+        this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
+    }
+
+    /** Returns whether a statement needs the planner or changes the catalog. */
+    static boolean needsCoordinator(Statement statement) {
+        return isSchemaChange(statement)
+                || statement instanceof Statement.CreateStream
+                || statement instanceof Statement.ExplainSelect;
+    }
+
+    CompletableFuture<SqlResponse> runScript(List<Statement> statements) {
+        if (statements.stream().filter(ScriptRunner::isSchemaChange).count() > MAX_SCHEMA_CHANGE_COUNT) {
+            return CompletableFuture.failedFuture(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a script has at most " + MAX_SCHEMA_CHANGE_COUNT + " statements on tables, views and queries"));
+        }
+        return statements.stream().anyMatch(Statement.Show.class::isInstance)
+                ? listingAdmission.runRequest(() -> runStatements(statements))
+                : runStatements(statements);
+    }
+
+    private CompletableFuture<SqlResponse> runStatements(List<Statement> statements) {
+        CompletableFuture<SqlResponse> response = new CompletableFuture<>();
+        runFrom(statements, new ArrayList<>(), 0, response);
+        return response;
+    }
+
+    private void runFrom(
+            List<Statement> statements,
+            List<StatementResult> results,
+            long resultBytes,
+            CompletableFuture<SqlResponse> response) {
+        if (statements.isEmpty()) {
+            response.complete(new SqlResponse(results));
+            return;
+        }
+        if (resultBytes > MAX_RESULT_BYTES) {
+            response.completeExceptionally(statements
+                    .getFirst()
+                    .position()
+                    .createError(
+                            AustralisException.Code.LIMIT_EXCEEDED,
+                            "the results of the earlier statements, which have run, exceed " + MAX_RESULT_BYTES
+                                    + " bytes"));
+            return;
+        }
+        int groupSize = 1;
+        while (groupSize < statements.size() && isSameGroup(statements.getFirst(), statements.get(groupSize))) {
+            groupSize++;
+        }
+        List<Statement> group = statements.subList(0, groupSize);
+        Futures.addCallbacks(
+                awaitMeasurements(group).thenCompose(ready -> runGroup(group)),
+                groupResults -> {
+                    results.addAll(groupResults);
+                    endpoint.scheduler()
+                            .execute(() -> runFrom(
+                                    statements.subList(group.size(), statements.size()),
+                                    results,
+                                    resultBytes + StatementResults.estimateBytes(groupResults),
+                                    response));
+                },
+                error -> response.completeExceptionally(
+                        error.code() == AustralisException.Code.INTERNAL && error.getCause() != null
+                                ? error.getCause()
+                                : error));
+    }
+
+    private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group) {
+        return switch (group.getFirst()) {
+            case Statement.CreateStream _ ->
+                catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                        .thenCompose(snapshot ->
+                                streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
+            case Statement.AlterStream _ ->
+                catalog.trySynchronize()
+                        .thenCompose(snapshot ->
+                                streamStatements.alterStreams(castAll(group, Statement.AlterStream.class), snapshot));
+            case Statement.AlterSite site ->
+                catalog.trySynchronize().thenCompose(snapshot -> streamStatements.alterSite(site, snapshot));
+            case Statement.ForceRecovery recovery ->
+                catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                        .thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
+            case Statement.Show show ->
+                readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
+            case Statement.ExplainQuery explain ->
+                readCatalog(snapshot -> StatementResults.createPlan(QueryExplainer.describeQuery(
+                        explain.position().locateErrors(() -> snapshot.get(QueryEntry.KIND, explain.name())),
+                        snapshot)));
+            case Statement.ExplainSelect explain ->
+                readCatalog(snapshot -> StatementResults.createPlan(
+                        new QueryCreator(new CatalogDraft(snapshot), endpoint.config(), Set.of())
+                                .explainSelect(explain)));
+            default -> schemaStatements.executeStatements(group);
+        };
+    }
+
+    private CompletableFuture<List<StatementResult>> readCatalog(Function<CatalogState, StatementResult> reader) {
+        return catalog.trySynchronize()
+                .thenCompose(snapshot -> endpoint.scheduler().offload(() -> List.of(reader.apply(snapshot))));
+    }
+
+    private CompletableFuture<Boolean> awaitMeasurements(List<Statement> group) {
+        boolean placing = group.stream()
+                .anyMatch(statement -> statement instanceof Statement.CreateStream
+                        || statement instanceof Statement.CreateQuery
+                        || statement instanceof Statement.ExplainSelect);
+        if (!placing || endpoint.monotonicNanos() >= measurementDeadlineNanos || topology.isMeasured()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> delay = new CompletableFuture<>();
+        endpoint.scheduler().schedule(MEASUREMENT_POLL_NANOS, () -> delay.complete(true));
+        return delay.thenCompose(elapsed -> awaitMeasurements(group));
+    }
+
+    private static boolean isSameGroup(Statement first, Statement next) {
+        if (first instanceof Statement.CreateStream stream && next instanceof Statement.CreateStream nextStream) {
+            return stream.table().equals(nextStream.table());
+        }
+        if (first instanceof Statement.AlterStream alter && next instanceof Statement.AlterStream nextAlter) {
+            return alter.table().equals(nextAlter.table()) && alter.action() == nextAlter.action();
+        }
+        return isSchemaChange(first) && isSchemaChange(next) && !isReplacement(first) && !isReplacement(next);
+    }
+
+    private static boolean isReplacement(Statement statement) {
+        return statement instanceof Statement.CreateQuery query && query.orReplace();
+    }
+
+    private static boolean isSchemaChange(Statement statement) {
+        return statement instanceof Statement.CreateTable
+                || statement instanceof Statement.CreateView
+                || statement instanceof Statement.CreateQuery
+                || statement instanceof Statement.AlterTable
+                || statement instanceof Statement.DropTable
+                || statement instanceof Statement.DropView
+                || statement instanceof Statement.ResumeQuery
+                || statement instanceof Statement.DropQuery;
+    }
+
+    private static <T> List<T> castAll(List<Statement> statements, Class<T> type) {
+        return statements.stream().map(type::cast).toList();
+    }
+}

@@ -1,0 +1,240 @@
+package org.australis.node.admin;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.NodeProbe;
+import org.australis.catalog.placement.RegionTopology;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.australis.ingest.StreamAdministration;
+import org.australis.ingest.store.DiskSpace;
+import org.australis.protocol.RpcMethod;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.protocol.admin.AdminMethods.NameRequest;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.ClusterStatus.NodeStatus;
+import org.australis.protocol.admin.ClusterStatus.QueryStatus;
+import org.australis.protocol.admin.ClusterStatus.StreamStatus;
+import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.transport.Endpoint;
+
+/** Serves GET_STATUS by asking every node, so it shows what is reachable from this side of a split. */
+public final class StatusService {
+    private static final RpcMethod<ReportRequest, NodeReport> GET_NODE_REPORT =
+            new RpcMethod<>("get_node_report", ReportRequest.class, NodeReport.class);
+
+    private static final long OVERLOAD_DELAY_NANOS = 200 * Timestamps.MILLISECOND;
+
+    /** {@code queryId} selects the fragments of one query, or is 0 for all. */
+    record ReportRequest(long queryId) {}
+
+    record NodeReport(
+            boolean ready,
+            long heapUsedBytes,
+            boolean diskLow,
+            boolean overloaded,
+            String catalogProblem,
+            List<FragmentStatus> fragments) {}
+
+    private final Endpoint endpoint;
+    private final ReplicatedCatalog catalog;
+    private final StreamAdministration streams;
+    private final Supplier<List<FragmentStatus>> localFragments;
+    private final BooleanSupplier hasLateFragments;
+    private final LongSupplier heapUsedBytes;
+    private final Supplier<String> catalogProblem;
+
+    public StatusService(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            StreamAdministration streams,
+            Supplier<List<FragmentStatus>> localFragments,
+            BooleanSupplier hasLateFragments,
+            LongSupplier heapUsedBytes,
+            Supplier<String> catalogProblem) {
+        this.endpoint = endpoint;
+        this.catalog = catalog;
+        this.streams = streams;
+        this.localFragments = localFragments;
+        this.hasLateFragments = hasLateFragments;
+        this.heapUsedBytes = heapUsedBytes;
+        this.catalogProblem = catalogProblem;
+    }
+
+    public void start() {
+        endpoint.rpc()
+                .register(
+                        GET_NODE_REPORT,
+                        request -> probeOverload().thenApply(overloaded -> createReport(request, overloaded)));
+        ListingAdmission admission = new ListingAdmission(catalog, "the status requests");
+        endpoint.rpc().register(AdminMethods.GET_STATUS, request -> admission.runRequest(() -> getStatus(request)));
+    }
+
+    /** Returns the fragment replicas of one node. */
+    public CompletableFuture<List<FragmentStatus>> fetchFragmentStatuses(String node) {
+
+        return endpoint.rpc()
+                .call(node, GET_NODE_REPORT, new ReportRequest(0), NodeProbe.TIMEOUT_NANOS)
+                .thenApply(NodeReport::fragments);
+    }
+
+    /** Completes with whether a new computation waits for longer than {@link #OVERLOAD_DELAY_NANOS}, or steps on workers are late. */
+    private CompletableFuture<Boolean> probeOverload() {
+        CompletableFuture<Boolean> overloaded = new CompletableFuture<>();
+        Scheduler.Timer timer = endpoint.scheduler().schedule(OVERLOAD_DELAY_NANOS, () -> overloaded.complete(true));
+        endpoint.scheduler().executeComputation(Timestamps.SECOND, () -> {
+            timer.cancel();
+            overloaded.complete(hasLateFragments.getAsBoolean());
+        });
+        return overloaded;
+    }
+
+    private NodeReport createReport(ReportRequest request, boolean overloaded) {
+        return new NodeReport(
+                catalog.getSnapshot().getVersion() > 0
+                        && catalog.getDivergence().isEmpty(),
+                heapUsedBytes.getAsLong(),
+                DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
+                overloaded,
+                catalogProblem.get(),
+                localFragments.get().stream()
+                        .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
+                        .toList());
+    }
+
+    private CompletableFuture<ClusterStatus> getStatus(NameRequest request) {
+        String name = request.name().toLowerCase(Locale.ROOT);
+        if (name.isEmpty()) {
+            return catalog.trySynchronize()
+                    .thenCompose(snapshot -> collectStatus(
+                            snapshot,
+                            0,
+                            snapshot.list(QueryEntry.KIND).stream()
+                                    .filter(query -> !query.dropped())
+                                    .toList(),
+                            snapshot.list(TableEntry.KIND).stream()
+                                    .map(table -> table.definition().name())
+                                    .toList()));
+        }
+        return CatalogLookup.readSnapshotWith(catalog, QueryEntry.KIND, name).thenCompose(snapshot -> {
+            QueryEntry query = snapshot.get(QueryEntry.KIND, name);
+            return collectStatus(
+                    snapshot,
+                    query.id(),
+                    List.of(query),
+                    query.plan().scans().stream()
+                            .map(QueryPlan.Scan::table)
+                            .distinct()
+                            .toList());
+        });
+    }
+
+    private CompletableFuture<ClusterStatus> collectStatus(
+            CatalogSnapshot snapshot, long queryId, List<QueryEntry> queries, List<String> tables) {
+        List<FragmentStatus> fragments = new ArrayList<>();
+        CompletableFuture<List<NodeStatus>> nodes = Futures.collectAll(endpoint.config().nodes().stream()
+                .map(node -> endpoint.rpc()
+                        .call(node.name(), GET_NODE_REPORT, new ReportRequest(queryId), NodeProbe.TIMEOUT_NANOS)
+                        .handle((report, error) -> {
+                            if (error != null) {
+                                return new NodeStatus(
+                                        node.name(), node.region(), node.url(), false, false, 0, false, false, "");
+                            }
+                            fragments.addAll(report.fragments());
+                            return new NodeStatus(
+                                    node.name(),
+                                    node.region(),
+                                    node.url(),
+                                    true,
+                                    report.ready(),
+                                    report.heapUsedBytes(),
+                                    report.diskLow(),
+                                    report.overloaded(),
+                                    report.catalogProblem());
+                        }))
+                .toList());
+        CompletableFuture<List<List<StreamStatus>>> streamsByTable = Futures.collectAll(tables.stream()
+                .filter(table -> !snapshot.get(TableEntry.KIND, table).streams().isEmpty())
+                .map(streams::listStreamStatuses)
+                .toList());
+        return nodes.thenCombine(streamsByTable, (nodeStatuses, tableStatuses) -> {
+            List<StreamStatus> streamStatuses =
+                    tableStatuses.stream().flatMap(List::stream).toList();
+            BlockerDiagnosis diagnosis = new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses);
+            RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
+            return new ClusterStatus(
+                    catalog.isAvailable() && topology.isMeasured(),
+                    catalog.isAvailable(),
+                    nodeStatuses,
+                    listLinks(topology),
+                    streamStatuses,
+                    queries.stream()
+                            .map(query -> summarizeQuery(query, fragments, diagnosis))
+                            .toList());
+        });
+    }
+
+    private static List<ClusterStatus.RegionLink> listLinks(RegionTopology topology) {
+        return topology.listRegions().stream()
+                .flatMap(first -> topology.listRegions().stream()
+                        .filter(second -> first.compareTo(second) < 0)
+                        .map(second ->
+                                new ClusterStatus.RegionLink(first, second, topology.getRoundTripNanos(first, second))))
+                .toList();
+    }
+
+    private static QueryStatus summarizeQuery(
+            QueryEntry query, List<FragmentStatus> allFragments, BlockerDiagnosis diagnosis) {
+        List<FragmentStatus> fragments = allFragments.stream()
+                .filter(fragment -> fragment.queryId() == query.id())
+                .sorted(Comparator.comparingInt(FragmentStatus::stage)
+                        .thenComparingInt(FragmentStatus::partition)
+                        .thenComparing(FragmentStatus::node))
+                .toList();
+        int outputStage = query.stages().size() - 1;
+        List<MissingInput> missingOutput = List.of(
+                MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), outputStage, 0, query.start()));
+        List<ClusterStatus.StageStatus> stages = query.stages().stream()
+                .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
+                .toList();
+        return fragments.stream()
+                .filter(fragment -> fragment.stage() == outputStage)
+                .max(Comparator.comparing((FragmentStatus fragment) -> fragment.state() != FeedState.STALLED)
+                        .thenComparingLong(FragmentStatus::stableFrontier)
+                        .thenComparingLong(FragmentStatus::liveFrontier))
+                .map(output -> new QueryStatus(
+                        query.name(),
+                        output.state(),
+                        query.maxDelayNanos(),
+                        output.stableFrontier(),
+                        output.liveFrontier(),
+                        output.missing(),
+                        diagnosis.listBlockers(query, output.missing(), output.liveFrontier()),
+                        stages,
+                        fragments))
+                .orElse(new QueryStatus(
+                        query.name(),
+                        FeedState.STALLED,
+                        query.maxDelayNanos(),
+                        query.start(),
+                        query.start(),
+                        missingOutput,
+                        diagnosis.listBlockers(query, missingOutput, query.start()),
+                        stages,
+                        fragments));
+    }
+}

@@ -1,0 +1,162 @@
+package org.australis.node.admin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Futures;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.NewStream;
+import org.australis.ingest.StreamAdministration;
+import org.australis.ingest.StreamState;
+import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.sql.statement.StartOption;
+import org.australis.sql.statement.Statement;
+import org.australis.sql.syntax.Position;
+import org.jspecify.annotations.Nullable;
+
+/** Runs CREATE STREAM, ALTER STREAM and ALTER SITE. A group of statements on one table succeeds or fails as a whole. */
+final class StreamStatements {
+    private final ClusterConfig config;
+    private final StreamAdministration streams;
+
+    StreamStatements(ClusterConfig config, StreamAdministration streams) {
+        this.config = config;
+        this.streams = streams;
+    }
+
+    CompletableFuture<List<StatementResult>> createStreams(
+            List<Statement.CreateStream> statements, CatalogSnapshot snapshot) {
+        Statement.CreateStream first = statements.getFirst();
+        TableEntry table = getStreamTable(first.table(), first.position(), snapshot);
+        Map<String, String> regionsBySite = new HashMap<>();
+        table.streams().forEach(stream -> regionsBySite.put(stream.site(), stream.region()));
+        List<String> regions = config.listRegions();
+        List<NewStream> newStreams = new ArrayList<>();
+        for (Statement.CreateStream statement : statements) {
+            String region = resolveRegion(statement, regions, regionsBySite);
+            regionsBySite.putIfAbsent(statement.site(), region);
+            newStreams.add(new NewStream(
+                    statement.name(), statement.site(), region, resolveStart(statement.start()), statement.paused()));
+        }
+        return locateFailure(statements, streams.createStreams(first.table(), newStreams))
+                .thenApply(created -> created.stream()
+                        .map(stream ->
+                                StatementResults.createMessage("created stream '" + stream.name() + "' in region "
+                                        + stream.region() + " with start " + Timestamps.format(stream.start())))
+                        .toList());
+    }
+
+    CompletableFuture<List<StatementResult>> alterStreams(
+            List<Statement.AlterStream> statements, CatalogSnapshot snapshot) {
+        Statement.AlterStream first = statements.getFirst();
+        getStreamTable(first.table(), first.position(), snapshot);
+        List<String> names =
+                statements.stream().map(Statement.AlterStream::name).toList();
+        StreamState state = convertAction(first.action());
+        return locateFailure(
+                        statements,
+                        streams.changeStreamStates(
+                                first.table(), names.stream().distinct().toList(), state))
+                .thenApply(done -> names.stream()
+                        .map(name -> StatementResults.createMessage("stream '" + name + "' is " + formatState(state)))
+                        .toList());
+    }
+
+    CompletableFuture<List<StatementResult>> alterSite(Statement.AlterSite statement, CatalogSnapshot snapshot) {
+        List<TableEntry> tables = statement.table() == null
+                ? snapshot.list(TableEntry.KIND)
+                : List.of(getStreamTable(statement.table(), statement.position(), snapshot));
+        StreamState state = convertAction(statement.action());
+        List<CompletableFuture<Integer>> changes = new ArrayList<>();
+        for (TableEntry table : tables) {
+            List<String> names = table.streams().stream()
+                    .filter(stream -> stream.site().equals(statement.site()))
+                    .map(TableEntry.Stream::name)
+                    .toList();
+            if (!names.isEmpty()) {
+                changes.add(streams.changeStreamStates(table.definition().name(), names, state)
+                        .thenApply(done -> names.size()));
+            }
+        }
+        if (changes.isEmpty()) {
+            throw statement
+                    .position()
+                    .createError(
+                            AustralisException.Code.NOT_FOUND, "no stream has the site '" + statement.site() + "'");
+        }
+        return locateFailure(List.of(statement), Futures.collectAll(changes))
+                .thenApply(counts -> List.of(StatementResults.createMessage(
+                        "site '" + statement.site() + "' is " + formatState(state) + "; streams: "
+                                + counts.stream().mapToInt(Integer::intValue).sum())));
+    }
+
+    CompletableFuture<List<StatementResult>> forceRecovery(
+            Statement.ForceRecovery statement, CatalogSnapshot snapshot) {
+        getStreamTable(statement.table(), statement.position(), snapshot);
+        return locateFailure(List.of(statement), streams.forceRecovery(statement.table(), statement.region()))
+                .thenApply(node -> List.of(StatementResults.createMessage("the copy of table '" + statement.table()
+                        + "' on " + node + " now counts as complete for region " + statement.region())));
+    }
+
+    private static TableEntry getStreamTable(String name, Position position, CatalogSnapshot snapshot) {
+        TableEntry table = position.locateErrors(() -> snapshot.get(TableEntry.KIND, name));
+        if (table.definition().reference()) {
+            throw position.createError("'" + name + "' is a reference table, which has no streams");
+        }
+        return table;
+    }
+
+    private static String resolveRegion(
+            Statement.CreateStream statement, List<String> regions, Map<String, String> regionsBySite) {
+        String region = statement.region();
+        if (region == null && !statement.site().isEmpty()) {
+            region = regionsBySite.get(statement.site());
+        }
+        if (region == null && regions.size() == 1) {
+            return regions.getFirst();
+        }
+        if (region == null || !regions.contains(region)) {
+            throw statement
+                    .position()
+                    .createError((region == null ? "option region is required" : "there is no region '" + region + "'")
+                            + "; the regions are " + String.join(", ", regions));
+        }
+        return region;
+    }
+
+    private static @Nullable Long resolveStart(StartOption start) {
+        return switch (start) {
+            case StartOption.Earliest() -> Timestamps.BEGINNING;
+            case StartOption.Latest() -> null;
+            case StartOption.At(long timestamp) -> timestamp;
+        };
+    }
+
+    private static StreamState convertAction(Statement.StreamAction action) {
+        return switch (action) {
+            case PAUSE -> StreamState.PAUSED;
+            case RESUME -> StreamState.ACTIVE;
+            case CLOSE -> StreamState.CLOSED;
+        };
+    }
+
+    private static String formatState(StreamState state) {
+        return state.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static <T> CompletableFuture<T> locateFailure(
+            List<? extends Statement> statements, CompletableFuture<T> future) {
+        String location = statements.size() == 1
+                ? statements.getFirst().position().toString()
+                : "the statements of lines " + statements.getFirst().position().line() + " to "
+                        + statements.getLast().position().line();
+        return Futures.prefixError(future, location);
+    }
+}

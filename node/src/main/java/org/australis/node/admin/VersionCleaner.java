@@ -1,0 +1,126 @@
+package org.australis.node.admin;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.RetentionClock;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Marks a replaced version as dropped once every replica of its record is durable up to the boundary, which releases its
+ * input and its earlier stages. It ends the drain of a dropped query in the same way. It deletes the version when the retention of a later one has passed it.
+ */
+public final class VersionCleaner {
+    private static final Logger LOG = LoggerFactory.getLogger(VersionCleaner.class);
+    private static final long PERIOD_NANOS = 3 * Timestamps.SECOND;
+
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
+    private final Clock clock;
+    private final Map<Long, RetentionClock> retentionClocksById = new HashMap<>();
+    private boolean isScheduled;
+
+    /** {@code statusFetcher} returns the fragments of a node. */
+    public VersionCleaner(
+            Scheduler scheduler,
+            Clock clock,
+            Catalog catalog,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+        this.scheduler = scheduler;
+        this.clock = clock;
+        this.catalog = catalog;
+        this.statusFetcher = statusFetcher;
+    }
+
+    /** Starts the cleaner. Every voter runs one, and it has a timer only while a version is pending. */
+    public void start() {
+        catalog.addListener(_ -> scheduleRound());
+        scheduleRound();
+    }
+
+    private void scheduleRound() {
+        if (!isScheduled && !listPendingVersions(catalog.getSnapshot()).isEmpty()) {
+            isScheduled = true;
+            scheduler.schedule(PERIOD_NANOS, this::runRound);
+        }
+    }
+
+    private void runRound() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        Map<String, CompletableFuture<List<FragmentStatus>>> statusesByNode = new HashMap<>();
+        List<QueryEntry> versions = listPendingVersions(snapshot);
+        retentionClocksById.keySet().removeIf(id -> versions.stream().noneMatch(version -> version.id() == id));
+        for (QueryEntry version : versions) {
+            Futures.addCallbacks(
+                    RecordReplicas.fetchStatuses(version, node -> statusesByNode.computeIfAbsent(node, statusFetcher))
+                            .thenCompose(outputs -> cleanVersion(snapshot, version, outputs)),
+                    _ -> {},
+                    error -> LOG.debug("Cannot clean up query {}: {}", version.name(), error.getMessage()));
+        }
+        isScheduled = false;
+        scheduleRound();
+    }
+
+    private CompletableFuture<Boolean> cleanVersion(
+            CatalogSnapshot snapshot, QueryEntry version, List<FragmentStatus> outputs) {
+        Transaction transaction = Transaction.create();
+        DrainEntry drain = DrainEntry.find(snapshot, version);
+        if (drain != null) {
+            DrainPlanner.planChange(version, drain, outputs, transaction);
+            transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
+        }
+        if (!version.dropped()
+                && version.span().to() != Timestamps.END
+                && outputs.stream()
+                                .filter(output -> DrainPlanner.isDurable(version, output, Timestamps.END))
+                                .count()
+                        == version.listOutputNodes().size()) {
+            transaction.put(QueryEntry.KIND, version.name(), version.markDropped());
+        }
+        if (outputs.stream().anyMatch(output -> hasExpiredStart(version, output))) {
+            version.listVersions(snapshot).stream()
+                    .filter(earlier -> earlier.id() < version.id())
+                    .forEach(earlier -> {
+                        transaction.delete(QueryEntry.KIND, earlier.name());
+                        transaction.delete(DrainEntry.KIND, Long.toString(earlier.id()));
+                    });
+        }
+        transaction.requireUnchanged(snapshot, QueryEntry.KIND, version.name());
+        return transaction.puts().isEmpty() && transaction.deletes().isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : catalog.submit(transaction);
+    }
+
+    private boolean hasExpiredStart(QueryEntry version, FragmentStatus output) {
+        RetentionClock retentionClock = retentionClocksById.computeIfAbsent(version.id(), _ -> new RetentionClock());
+        return output.stableFrontier() != Timestamps.END
+                && Timestamps.subtract(
+                                retentionClock.advanceTime(output.stableFrontier(), clock.wallNanos()),
+                                version.retentionNanos())
+                        > version.computeRecordStart();
+    }
+
+    private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
+        return snapshot.list(QueryEntry.KIND).stream()
+                .filter(version -> version.dropped()
+                        ? DrainEntry.find(snapshot, version) != null
+                        : version.span().to() != Timestamps.END
+                                || (version.retentionNanos() != Timestamps.END
+                                        && version.listVersions(snapshot).size() > 1))
+                .toList();
+    }
+}

@@ -1,0 +1,156 @@
+package org.australis.node.admin;
+
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.australis.catalog.metadata.DisplacementEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.metadata.VersionSpan;
+import org.australis.core.AustralisException;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+
+/** Chooses where a query's new version takes over, and how far back it reads so that no window is cut at the boundary. */
+final class VersionPlanner {
+    private VersionPlanner() {}
+
+    /**
+     * Ends {@code oldVersion} in the draft, and continues it with the plan and placement of {@code candidate}.
+     *
+     * @param candidate its start is the earliest that the retained input and the statement allow
+     * @param minBoundary the old version has no stable output after it, or the new version has the same
+     * @return the boundary
+     */
+    static long putVersions(CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long minBoundary) {
+        QueryPlan plan = candidate.plan();
+        long lookback = computeLookback(plan);
+        long boundary = Math.max(minBoundary, computeEarliestBoundary(oldVersion, plan, candidate.start()));
+        long start = lookback == Timestamps.END ? Math.max(oldVersion.start(), candidate.start()) : oldVersion.start();
+        long inputFrom = lookback == Timestamps.END ? Timestamps.BEGINNING : Timestamps.subtract(boundary, lookback);
+        draft.putEntry(
+                QueryIdentityEntry.KIND,
+                oldVersion.name(),
+                QueryIdentityEntry.resolveIdentity(draft.getSnapshot(), oldVersion));
+        QueryEntry replaced = oldVersion.markReplaced(boundary);
+        draft.putEntry(QueryEntry.KIND, replaced.name(), replaced);
+        draft.putEntry(
+                QueryEntry.KIND,
+                candidate.name(),
+                new QueryEntry(
+                        candidate.id(),
+                        candidate.name(),
+                        candidate.sql(),
+                        plan,
+                        candidate.keyColumns(),
+                        start,
+                        candidate.maxDelayNanos(),
+                        candidate.retentionNanos(),
+                        false,
+                        candidate.scans(),
+                        candidate.stages(),
+                        new VersionSpan(replaced.name(), inputFrom, boundary, Timestamps.END)));
+        renameReferences(draft, replaced);
+        return boundary;
+    }
+
+    /** Returns the earliest time at which {@code plan} can take over if its input allows {@code earliestStart}. */
+    static long computeEarliestBoundary(QueryEntry oldVersion, QueryPlan plan, long earliestStart) {
+        if (earliestStart <= oldVersion.start() || hasUnboundedLookback(plan)) {
+            return Math.max(oldVersion.start(), earliestStart);
+        }
+        // The old version continues until every open window lies within the input that the new one can read.
+        return Math.max(
+                earliestStart,
+                Timestamps.add(Timestamps.subtract(earliestStart, plan.startLookback()), computeLookback(plan)));
+    }
+
+    static boolean hasUnboundedLookback(QueryPlan plan) {
+        return computeLookback(plan) == Timestamps.END;
+    }
+
+    private static long computeLookback(QueryPlan plan) {
+        return computeLookback(
+                plan, new QueryPlan.StageInput(false, plan.stages().size() - 1));
+    }
+
+    /** Throws INVALID unless a subscriber of {@code oldVersion} can read the rows of {@code candidate}. */
+    static void requireCompatibleResult(QueryEntry oldVersion, QueryEntry candidate) {
+        Schema expected = oldVersion.plan().schema();
+        Schema actual = candidate.plan().schema();
+        if (expected.size() != actual.size()
+                || !IntStream.range(0, expected.size())
+                        .allMatch(index -> acceptsValuesOf(expected.getField(index), actual.getField(index)))) {
+            throw AustralisException.invalid(
+                    "query " + oldVersion.name() + " has the columns " + formatColumns(expected)
+                            + ", but its replacement has " + formatColumns(actual)
+                            + "; match them with AS, CAST or COALESCE, or create a query with another name");
+        }
+        if (!oldVersion.keyColumns().equals(candidate.keyColumns())) {
+            throw AustralisException.invalid("query " + oldVersion.name() + " has the key "
+                    + formatColumns(expected.select(oldVersion.keyColumns()))
+                    + "; its replacement needs the same option key");
+        }
+    }
+
+    private static boolean acceptsValuesOf(Field expected, Field actual) {
+        return expected.equals(actual)
+                || expected.equals(new Field(actual.name(), actual.type().withNullable(true)));
+    }
+
+    private static String formatColumns(Schema schema) {
+        return schema.fields().stream()
+                .map(field -> field.name() + " " + field.type() + (field.type().nullable() ? "" : " NOT NULL"))
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
+    /** Returns how far back the tables can affect a step's output, or {@code Timestamps.END}. */
+    private static long computeLookback(QueryPlan plan, QueryPlan.StageInput step) {
+        if (plan.readsVersions(step)) {
+            return Timestamps.END;
+        }
+        if (step.scan()) {
+            return plan.scans().get(step.index()).lookback();
+        }
+        QueryPlan.Stage stage = plan.stages().get(step.index());
+        long inputLookback = stage.inputs().stream()
+                .mapToLong(input -> computeLookback(plan, input))
+                .max()
+                .orElse(0);
+        return stage.lookback() == Timestamps.END ? Timestamps.END : Timestamps.add(inputLookback, stage.lookback());
+    }
+
+    private static void renameReferences(CatalogDraft draft, QueryEntry replaced) {
+        for (ReplacementEntry entry : draft.getSnapshot().list(ReplacementEntry.KIND)) {
+            if (entry.queryId() == replaced.id()) {
+                draft.putEntry(
+                        ReplacementEntry.KIND,
+                        entry.toName(),
+                        new ReplacementEntry(
+                                replaced.name(),
+                                entry.queryId(),
+                                entry.stage(),
+                                entry.partition(),
+                                entry.oldNode(),
+                                entry.newNode(),
+                                entry.move()));
+            }
+        }
+        for (DisplacementEntry entry : draft.getSnapshot().list(DisplacementEntry.KIND)) {
+            if (entry.queryId() == replaced.id()) {
+                draft.putEntry(
+                        DisplacementEntry.KIND,
+                        entry.toName(),
+                        new DisplacementEntry(
+                                replaced.name(),
+                                entry.queryId(),
+                                entry.stage(),
+                                entry.partition(),
+                                entry.node(),
+                                entry.homeRegion()));
+            }
+        }
+    }
+}

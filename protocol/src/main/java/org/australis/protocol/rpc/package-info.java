@@ -1,2 +1,0 @@
-/** Request and response calls with JSON bodies, for the control plane. */
-package org.australis.protocol.rpc;

@@ -1,2 +1,0 @@
-/** Sessions: ordered message channels that are multiplexed over one connection per peer and traffic class. */
-package org.australis.protocol.session;

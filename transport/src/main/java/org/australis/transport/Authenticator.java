@@ -1,0 +1,128 @@
+package org.australis.transport;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.australis.core.AustralisException;
+import org.australis.protocol.security.BearerToken;
+import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The credentials that one node accepts. It holds only hashes, so the time of a comparison reveals nothing of a secret.
+ * It is thread-safe.
+ */
+public final class Authenticator {
+    private static final long NO_CATALOG = -1;
+
+    private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash) {}
+
+    private final @Nullable String nodeTokenHash;
+    private final Principal initialAdmin;
+    private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
+    private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of());
+    private volatile Set<String> removedNodes = Set.of();
+    private volatile boolean ownNodeRemoved;
+
+    /**
+     * Accepts no client before {@link #setTokens}, since any token may have been revoked.
+     *
+     * @param nodeToken the secret that the nodes of a cluster without TLS share, or empty if a node needs a certificate
+     */
+    public Authenticator(String nodeToken, String adminTokenHash) {
+        nodeTokenHash = nodeToken.isEmpty() ? null : BearerToken.hashSecret(nodeToken);
+        initialAdmin = new Principal("admin", Role.ADMIN, List.of(), adminTokenHash);
+    }
+
+    /** Returns the principal of {@code admin.token}, whether or not it has been revoked. */
+    public Principal getInitialAdmin() {
+        return initialAdmin;
+    }
+
+    /** Replaces the valid tokens. Call it on the event loop. */
+    public void setTokens(long catalogVersion, List<Principal> principals) {
+        Tokens previous = tokens;
+        tokens = new Tokens(
+                catalogVersion,
+                principals.stream()
+                        .collect(Collectors.toMap(Principal::tokenHash, principal -> principal, (first, _) -> first)));
+        if (previous.principalsByHash().values().stream().anyMatch(this::isRevoked)) {
+            revocationListeners.forEach(Runnable::run);
+        }
+    }
+
+    /** Revokes the credentials of nodes. Call it on the event loop. */
+    public void setRemovedNodes(Set<String> nodeNames) {
+        if (!removedNodes.equals(nodeNames)) {
+            removedNodes = Set.copyOf(nodeNames);
+            revocationListeners.forEach(Runnable::run);
+        }
+    }
+
+    public boolean isRemovedNode(String nodeName) {
+        return removedNodes.contains(nodeName);
+    }
+
+    /** Refuses all clients from now on, since this node learns of no further revocation. Call it on the event loop. */
+    public void recordOwnRemoval() {
+        if (!ownNodeRemoved) {
+            ownNodeRemoved = true;
+            revocationListeners.forEach(Runnable::run);
+        }
+    }
+
+    public boolean isOwnNodeRemoved() {
+        return ownNodeRemoved;
+    }
+
+    /** Calls {@code listener} on the event loop after a token has been revoked or a node removed. */
+    public void addRevocationListener(Runnable listener) {
+        revocationListeners.add(listener);
+    }
+
+    public boolean isRevoked(Principal principal) {
+        if (principal.role() == Role.NODE) {
+            return isRemovedNode(principal.name());
+        }
+        return !principal.tokenHash().isEmpty()
+                && !principal.equals(tokens.principalsByHash().get(principal.tokenHash()));
+    }
+
+    /** Throws UNAUTHORIZED for an invalid token, or UNAVAILABLE if the node is removed or its catalog copy is older. */
+    public Principal authenticateClient(String tokenText) {
+        if (ownNodeRemoved) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "the node has been removed from the cluster");
+        }
+        Tokens current = tokens;
+        BearerToken token = BearerToken.parse(tokenText);
+        Principal principal = current.principalsByHash().get(token.hash());
+        if (principal != null) {
+            return principal;
+        }
+        if (token.catalogVersion() > current.catalogVersion()) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    current.catalogVersion() == NO_CATALOG
+                            ? "the node cannot check tokens until a majority of the catalog voters has sent it the catalog"
+                            : "the token is newer than the node's copy of the catalog");
+        }
+        throw createInvalidTokenError();
+    }
+
+    /** Returns whether nodes authenticate by certificate instead of by {@link #isNodeToken}. */
+    public boolean requiresCertificate() {
+        return nodeTokenHash == null;
+    }
+
+    public boolean isNodeToken(String tokenText) {
+        return BearerToken.hashSecret(tokenText).equals(nodeTokenHash);
+    }
+
+    public static AustralisException createInvalidTokenError() {
+        return new AustralisException(AustralisException.Code.UNAUTHORIZED, "the token is invalid or has been revoked");
+    }
+}

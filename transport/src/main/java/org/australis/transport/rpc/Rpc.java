@@ -1,0 +1,16 @@
+package org.australis.transport.rpc;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.protocol.RpcMethod;
+
+/** Calls methods of nodes, and serves the local ones. Futures complete on the event loop. */
+public interface Rpc {
+    /**
+     * Sends a request at most once. The future fails with the handler's {@code AustralisException}, or with UNAVAILABLE
+     * if no response arrives within the timeout.
+     */
+    <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos);
+
+    <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+}

@@ -1,0 +1,2 @@
+/** Request and response calls with JSON bodies, for the control plane. */
+package org.australis.transport.rpc;

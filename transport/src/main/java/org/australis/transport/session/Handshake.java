@@ -1,0 +1,122 @@
+package org.australis.transport.session;
+
+import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
+import org.australis.transport.Authenticator;
+
+/**
+ * The first frame of a connection, which the connecting side sends.
+ *
+ * @param linkId a random number, which names the link together with the dialer's name and principal
+ * @param isResumption whether the connection is a further path of an existing link
+ */
+record Handshake(
+        String name, String token, TrafficClass trafficClass, PeerKind peerKind, long linkId, boolean isResumption) {
+    static final int PROTOCOL_VERSION = 3;
+    static final int MAX_BYTES = 1024;
+
+    /** "AUST" in little-endian order. */
+    private static final int MAGIC = 0x54535541;
+
+    /** What the dialer claims to be. The ordinals are part of the wire format. */
+    enum PeerKind {
+        CLIENT,
+        NODE,
+        /** A node that a relay has authenticated. The certificate of the connection is the relay's. */
+        RELAYED_NODE
+    }
+
+    /** Creates the handshake of a client. */
+    Handshake(String name, String token, TrafficClass trafficClass) {
+        this(name, token, trafficClass, PeerKind.CLIENT);
+    }
+
+    /** Creates the handshake of a link that is never resumed. */
+    Handshake(String name, String token, TrafficClass trafficClass, PeerKind peerKind) {
+        this(name, token, trafficClass, peerKind, 0, false);
+    }
+
+    byte[] encode() {
+        WireWriter writer = new WireWriter();
+        writer.writeInt(MAGIC);
+        writer.writeVarLong(PROTOCOL_VERSION);
+        writer.writeString(name);
+        writer.writeString(token);
+        writer.writeEnum(trafficClass);
+        writer.writeEnum(peerKind);
+        writer.writeLong(linkId);
+        writer.writeBoolean(isResumption);
+        return writer.toByteArray();
+    }
+
+    /** Decodes a handshake, and throws unless its version is supported. */
+    static Handshake decode(byte[] frame) {
+        if (frame.length > MAX_BYTES) {
+            throw AustralisException.corrupt(
+                    "the handshake has " + frame.length + " bytes, but the limit is " + MAX_BYTES);
+        }
+        WireReader reader = new WireReader(frame);
+        if (reader.readInt() != MAGIC) {
+            throw reader.createError("the first frame is not an Australis handshake");
+        }
+        long version = reader.readVarLong();
+        if (version != PROTOCOL_VERSION) {
+            throw AustralisException.invalid(
+                    "protocol version " + version + " is not supported; the node uses version " + PROTOCOL_VERSION);
+        }
+        String name = reader.readString();
+        if (name.chars().anyMatch(Character::isISOControl)) {
+            throw AustralisException.invalid("the name in the handshake has a control character");
+        }
+        return new Handshake(
+                name,
+                reader.readString(),
+                reader.readEnum(TrafficClass.values()),
+                reader.readEnum(PeerKind.values()),
+                reader.readLong(),
+                reader.readBoolean());
+    }
+
+    /** Checks the claim against the token or against {@code certifiedName}, the name in the connection's certificate. */
+    Principal authenticate(Authenticator authenticator, ClusterConfig config, String certifiedName) {
+        if (peerKind == PeerKind.CLIENT) {
+            Principal principal = authenticator.authenticateClient(token);
+            if (config.hasNode(name)) {
+                throw principal.createForbiddenError("using the name of node " + name);
+            }
+            return principal;
+        }
+        boolean isAuthentic = authenticator.requiresCertificate()
+                ? config.hasNode(name)
+                        && config.hasNode(certifiedName)
+                        && (peerKind == PeerKind.RELAYED_NODE || certifiedName.equals(name))
+                : authenticator.isNodeToken(token);
+        if (!isAuthentic) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAUTHORIZED,
+                    "the peer has no valid certificate or node token for node '" + name + "'");
+        }
+        if (authenticator.isRemovedNode(name) || authenticator.isRemovedNode(certifiedName)) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAUTHORIZED,
+                    "node '" + name + "' or its relay has been removed from the cluster");
+        }
+        return Principal.ofNode(name);
+    }
+
+    /** Returns the handshake that a relay forwards for a peer that it knows as {@code peerName} and {@code principal}. */
+    Handshake createRelayed(String peerName, Principal principal) {
+        boolean isNode = principal.role() == Role.NODE;
+        return new Handshake(
+                peerName, token, trafficClass, isNode ? PeerKind.RELAYED_NODE : PeerKind.CLIENT, linkId, isResumption);
+    }
+
+    @Override
+    public String toString() {
+        return "Handshake[" + name + ", " + trafficClass + "]";
+    }
+}

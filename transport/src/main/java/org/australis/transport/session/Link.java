@@ -1,0 +1,487 @@
+package org.australis.transport.session;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Transport;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
+import org.australis.transport.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An ordered stream of frames in each direction between a dialer and a node, and the sessions that are multiplexed over it.
+ * It outlives the connections that carry it: see {@link PathSelector}.
+ */
+final class Link {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+    private static final Service[] SERVICES = Service.values();
+
+    static final int MAX_CLIENT_SESSION_COUNT = 4096;
+
+    private final SessionMessenger messenger;
+    private final long id;
+    private final String peerName;
+    private final Principal principal;
+    private final @Nullable Dialer dialer;
+    private final TrafficClass trafficClass;
+    private final LinkTimeouts timeouts;
+    private final ObserverClock observerClock;
+    private final Peer peer;
+    private final PeerClock peerClock = new PeerClock();
+    private final FrameWriter writer;
+    private final PathSelector paths;
+    private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
+    private final Set<MultiplexedSession> blockedSessions = new LinkedHashSet<>();
+    private final MemoryBudget.Reservation partialMessageBytes;
+    private @Nullable WireWriter partialMessage;
+    private long nextSessionId;
+    private long lastReceiveNanos;
+    private long newestSendTime = Long.MIN_VALUE;
+    private long transitNanos;
+    private boolean hasReceivedFrame;
+    private boolean flushRequested;
+    private boolean closed;
+
+    /** Creates a link with its first path. {@code dialer} is null on the accepting side. */
+    Link(
+            SessionMessenger messenger,
+            Transport.Connection connection,
+            Path.Kind kind,
+            String peerName,
+            Principal principal,
+            Handshake handshake,
+            @Nullable Dialer dialer) {
+        this.messenger = messenger;
+        this.peerName = peerName;
+        this.principal = principal;
+        this.dialer = dialer;
+        id = handshake.linkId();
+        trafficClass = handshake.trafficClass();
+        partialMessageBytes = messenger.getClientMessageBudget().reserveBytes(0);
+        timeouts = messenger.getTimeouts();
+        observerClock = messenger.getObserverClock();
+        peer = messenger.getOrCreatePeer(peerName);
+        writer = new FrameWriter(messenger, peerClock, trafficClass, this::getActivePath);
+        paths = new PathSelector(messenger, peerClock, writer, createPath(connection, kind));
+        lastReceiveNanos = observerClock.getEventNanos();
+    }
+
+    long getId() {
+        return id;
+    }
+
+    /** Returns whether {@code handshake}, from a dialer that has authenticated as {@code dialerPrincipal}, names this link. */
+    boolean isResumedBy(Handshake handshake, Principal dialerPrincipal) {
+        return dialer == null
+                && id == handshake.linkId()
+                && trafficClass == handshake.trafficClass()
+                && principal.equals(dialerPrincipal);
+    }
+
+    Peer getPeer() {
+        return peer;
+    }
+
+    String getPeerName() {
+        return peerName;
+    }
+
+    Principal getPrincipal() {
+        return principal;
+    }
+
+    PeerClock getPeerClock() {
+        return peerClock;
+    }
+
+    boolean isRelayed() {
+        return getActivePath().isRelayed();
+    }
+
+    Path getActivePath() {
+        return paths.getActivePath();
+    }
+
+    boolean hasDirectStandby() {
+        return paths.hasDirectStandby();
+    }
+
+    boolean hasReceivedFrame() {
+        return hasReceivedFrame;
+    }
+
+    long getSilenceNanos() {
+        return Math.max(0, observerClock.getNanos() - lastReceiveNanos);
+    }
+
+    TrafficClass getTrafficClass() {
+        return trafficClass;
+    }
+
+    long getBytesInFlight() {
+        return writer.getBytesInFlight();
+    }
+
+    long getTransitNanos() {
+        return transitNanos;
+    }
+
+    long getFailureTimeoutNanos() {
+        return timeouts.getFailureTimeoutNanos(dialer != null && trafficClass.detectsStalls());
+    }
+
+    Path addPath(Transport.Connection connection, Path.Kind kind) {
+        Path path = createPath(connection, kind);
+        paths.addPath(path);
+        return path;
+    }
+
+    /** On the dialer, probes and closes the standby paths as needed, and returns the state of the active one. */
+    PathSelector.State maintainPaths() {
+        PathSelector.State state = getState();
+        paths.maintainStandbyPaths(state);
+        return state;
+    }
+
+    /** On the dialer, switches to {@code path}. The tunnels that the link carries close if it is relayed itself. */
+    void activatePath(Path path) {
+        logRelay(path);
+        paths.activatePath(path);
+        maintainPaths();
+        for (Map.Entry<Long, MultiplexedSession> entry : new LinkedHashMap<>(sessions).entrySet()) {
+            if (path.isRelayed() && !Dialer.canUseRelay(entry.getValue()) && sessions.containsKey(entry.getKey())) {
+                closeSession(entry.getKey());
+                entry.getValue().notifyClose();
+            }
+        }
+    }
+
+    void logRelay(Path path) {
+        if (path.connection instanceof Tunnel tunnel) {
+            LOGGER.info(
+                    "Reaching {} through {}, because the direct link does not work", peerName, tunnel.getRelayName());
+        }
+    }
+
+    /** The link closes with its last path. A node closes a direct active path only with the link, or when its process ends. */
+    void closePath(Path path, String cause) {
+        if (!paths.closePath(path) || (dialer != null && path.equals(getActivePath()) && !path.isRelayed())) {
+            close(cause);
+        }
+    }
+
+    void openSession(MultiplexedSession session) {
+        long sessionId = nextSessionId++;
+        sessions.put(sessionId, session);
+        writer.writeOpen(sessionId, session.getService());
+        requestFlush();
+        session.attach(this, sessionId);
+        session.notifyOpen();
+    }
+
+    void closeSession(long sessionId) {
+        blockedSessions.remove(sessions.remove(sessionId));
+        if (!closed) {
+            writer.writeClose(sessionId);
+            requestFlush();
+        }
+    }
+
+    void send(long sessionId, WireWriter message) {
+        if (!closed) {
+            writer.writeMessage(sessionId, message.array(), message.size());
+            requestFlush();
+        }
+    }
+
+    /** Returns whether there is credit. If there is none, queues {@code session} for {@code onWritable}. */
+    boolean checkCredit(MultiplexedSession session) {
+        if (writer.hasCredit()) {
+            return true;
+        }
+        blockedSessions.add(session);
+        return false;
+    }
+
+    void requestFlush() {
+        if (!flushRequested) {
+            flushRequested = true;
+            messenger.requestFlush(this);
+        }
+    }
+
+    void flush() {
+        flushRequested = false;
+        if (!closed) {
+            writer.sendFrame();
+        }
+    }
+
+    /** Returns whether the link carries only requests, whose timeouts need no frequent ticks. */
+    boolean isControl() {
+        return trafficClass == TrafficClass.CONTROL || trafficClass == TrafficClass.CONSENSUS;
+    }
+
+    void tick(long now) {
+        if (!writer.hasFramesInFlight()) {
+            paths.recordAcknowledgement();
+        }
+        if (getSilenceNanos() >= timeouts.base().sessionTimeoutNanos()
+                && !getActivePath().connection.hasUndeliveredFrames()) {
+            close("no frame arrived for " + getSilenceNanos() / Timestamps.MILLISECOND + " ms");
+        } else if (now - writer.getLastSendTime()
+                >= timeouts.getHeartbeatIdleNanos(dialer == null && trafficClass.detectsStalls())) {
+            writer.sendFrame();
+        }
+    }
+
+    void receiveFrame(Path path, byte[] frame) {
+        try {
+            WireReader reader = new WireReader(frame);
+            FrameType type = reader.readEnum(FrameType.VALUES);
+            if (type != FrameType.DATA && (type == FrameType.PROBE) != (dialer == null)) {
+                throw reader.createError("unexpected frame type " + type);
+            }
+            switch (type) {
+                case DATA -> readData(path, reader);
+                case REFUSAL -> readRefusal(path, reader, Objects.requireNonNull(dialer));
+                case PROBE -> {
+                    readHeader(path, reader);
+                    paths.answerProbe(path);
+                }
+                case PROBE_ANSWER -> {
+                    readHeader(path, reader);
+                    if (paths.recordAnswer(path, getState())) {
+                        activatePath(path);
+                    }
+                }
+                case UNKNOWN_LINK -> {
+                    // While the link works, the handshake has only overtaken the first one.
+                    if (path.equals(getActivePath()) || getState() != PathSelector.State.HEALTHY) {
+                        Objects.requireNonNull(dialer).reconnectAtOnce();
+                        close("the node has closed the link");
+                    } else {
+                        closePath(path, "the node does not know the link yet");
+                    }
+                }
+            }
+        } catch (AustralisException exception) {
+            LOGGER.warn(
+                    "Closing the connection with {} after an unacceptable frame: {}", peerName, exception.getMessage());
+            close("a frame was unacceptable");
+        }
+        wakeBlockedSessions();
+    }
+
+    /** Sends {@code cause} to the dialer and closes the connection. */
+    void refusePeer(AustralisException cause) {
+        if (!closed) {
+            LOGGER.warn("Closing the connection with {}, which is {}: {}", peerName, principal, cause.getMessage());
+            writer.sendFrame();
+            getActivePath().connection.send(FrameWriter.encodeRefusal(cause, false));
+            close("the peer was refused");
+        }
+    }
+
+    void close(String cause) {
+        if (closed) {
+            return;
+        }
+        closed = true;
+        LOGGER.debug("The connection with {} closed: {}", peerName, cause);
+        paths.closeAllPaths();
+        partialMessage = null;
+        partialMessageBytes.close();
+        messenger.removeLink(this);
+        if (dialer != null) {
+            dialer.onLinkClose(isRelayed());
+        }
+        blockedSessions.clear();
+        List.copyOf(sessions.values()).forEach(MultiplexedSession::notifyClose);
+        sessions.clear();
+    }
+
+    private Path createPath(Transport.Connection connection, Path.Kind kind) {
+        if (trafficClass == TrafficClass.BULK) {
+            connection.deliverInBackground();
+        } else if (trafficClass == TrafficClass.INGEST && principal.role() == Role.NODE) {
+            connection.raiseReadLimit(messenger.getCreditBytes());
+        }
+        return new Path(this, connection, kind);
+    }
+
+    /** Rare heartbeats detect nothing in time, so such a link follows the one that has found the direct path to be down. */
+    private PathSelector.State getState() {
+        if (trafficClass.detectsStalls()) {
+            return paths.getState();
+        }
+        boolean isDown = !isRelayed()
+                && paths.getSilenceNanos() > timeouts.base().failureTimeoutNanos()
+                && peer.findRelayInUse() != null;
+        return isDown || getActivePath().isClosed ? PathSelector.State.STALLED : PathSelector.State.HEALTHY;
+    }
+
+    private void readRefusal(Path path, WireReader reader, Dialer refusedDialer) {
+        AustralisException.Code code = reader.readEnum(AustralisException.Code.values());
+        String message = "node " + peerName + " refused the connection: " + reader.readString();
+        if (path.isRelayed() && !path.equals(getActivePath())) {
+            // The refusal may concern the relay.
+            closePath(path, message);
+            return;
+        }
+        refusedDialer.onRefusal(new AustralisException(code, message));
+        close(message);
+        if (reader.remaining() > 0 && reader.readBoolean()) {
+            messenger.getAuthenticator().recordOwnRemoval();
+        }
+    }
+
+    private void readData(Path path, WireReader reader) {
+        // The first frame is answered at once, so that both sides learn the round trip.
+        boolean isFirst = !hasReceivedFrame;
+        long sendTime = readHeader(path, reader);
+        boolean isNew = writer.recordReceipt(reader.readInt(), reader.remaining());
+        if (dialer == null) {
+            paths.followDataFrame(path, sendTime);
+        } else {
+            paths.recordDataFrame(path);
+        }
+        if (isFirst || writer.isAcknowledgementDue()) {
+            requestFlush();
+        }
+        while (isNew && reader.remaining() > 0 && !closed) {
+            readRecord(reader);
+        }
+    }
+
+    /** Reads up to the sequence number, and returns the frame's send time. */
+    private long readHeader(Path path, WireReader reader) {
+        long sendTime = reader.readLong();
+        long echo = reader.readLong();
+        if (sendTime > newestSendTime) {
+            newestSendTime = sendTime;
+            long now = messenger.getClock().monotonicNanos();
+            peerClock.recordFrame(now, sendTime, echo);
+            long ageNanos = Math.max(0, now - peerClock.toLocalNanos(sendTime));
+            transitNanos = Math.max(0, ageNanos - messenger.getReadDelayNanos());
+            lastReceiveNanos = observerClock.getEventNanos();
+            peer.recordFrame(trafficClass == TrafficClass.BULK ? ageNanos : 0);
+        }
+        boolean isPeerBehind = reader.readBoolean();
+        if ((writer.recordAcknowledgement(reader.readInt()) || isPeerBehind) && path.equals(getActivePath())) {
+            paths.recordAcknowledgement();
+        }
+        hasReceivedFrame = true;
+        return sendTime;
+    }
+
+    private void readRecord(WireReader reader) {
+        long tag = reader.readVarLong();
+        long sessionId = RecordType.getSessionId(tag);
+        // Records of a session that this side has closed are discarded.
+        MultiplexedSession session = sessions.get(sessionId);
+        switch (RecordType.getType(tag)) {
+            case OPEN -> {
+                if (dialer != null || session != null) {
+                    throw reader.createError("unexpected OPEN of session " + sessionId);
+                }
+                acceptSession(sessionId, reader.readEnum(SERVICES));
+            }
+            case CLOSE -> {
+                if (session != null) {
+                    sessions.remove(sessionId);
+                    blockedSessions.remove(session);
+                    session.notifyClose();
+                }
+            }
+            case CHUNK -> appendChunk(reader);
+            case MESSAGE -> {
+                WireReader message = readMessage(reader);
+                if (session != null) {
+                    session.notifyMessage(message);
+                }
+            }
+        }
+    }
+
+    private WireReader readMessage(WireReader reader) {
+        if (partialMessage == null) {
+            return reader.readSlice(reader.readVarLong());
+        }
+        WireWriter message = appendChunk(reader);
+        partialMessage = null;
+        partialMessageBytes.close();
+        return new WireReader(message.array(), 0, message.size());
+    }
+
+    private WireWriter appendChunk(WireReader reader) {
+        ByteBuffer view = reader.readView(reader.readVarLong());
+        if (partialMessage == null) {
+            partialMessage = new WireWriter(2 * view.remaining());
+        }
+        if (partialMessage.size() + view.remaining() > Session.MAX_MESSAGE_BYTES) {
+            throw reader.createError("a chunked message exceeds " + Session.MAX_MESSAGE_BYTES + " bytes");
+        }
+        if (dialer == null && principal.role() != Role.NODE) {
+            reserveClientMessage(partialMessage.size() + view.remaining());
+        }
+        partialMessage.writeRaw(view.array(), view.arrayOffset(), view.remaining());
+        return partialMessage;
+    }
+
+    private void reserveClientMessage(int byteCount) {
+        if (byteCount > Session.MAX_CLIENT_MESSAGE_BYTES) {
+            AustralisException error = new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a client's message has at most " + Session.MAX_CLIENT_MESSAGE_BYTES + " bytes");
+            refusePeer(error);
+            throw error;
+        }
+        // The buffer grows by doubling.
+        partialMessageBytes.resize(2L * byteCount);
+    }
+
+    private void acceptSession(long sessionId, Service service) {
+        if (!principal.role().hasPermission(service.getPermission())) {
+            refusePeer(principal.createForbiddenError("service " + service));
+            return;
+        }
+
+        if (principal.role() != Role.NODE && sessions.size() >= MAX_CLIENT_SESSION_COUNT) {
+            refusePeer(new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a client's connection has at most " + MAX_CLIENT_SESSION_COUNT + " sessions"));
+            return;
+        }
+        Function<Session, SessionHandler> acceptor = messenger.findAcceptor(service);
+        if (acceptor == null) {
+            closeSession(sessionId);
+            return;
+        }
+        MultiplexedSession session = new MultiplexedSession(messenger, peerName, service, null);
+        sessions.put(sessionId, session);
+        session.attach(this, sessionId);
+        session.accept(acceptor);
+    }
+
+    /** Wakes sessions in the order in which they blocked. One that exhausts the credit again goes to the end. */
+    private void wakeBlockedSessions() {
+        while (!blockedSessions.isEmpty() && writer.hasCredit()) {
+            MultiplexedSession session = blockedSessions.iterator().next();
+            blockedSessions.remove(session);
+            session.notifyWritable();
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package org.australis.transport.session;
+
+import org.australis.protocol.security.Permission;
+
+/** What a session is for, and who may open one. The ordinals are part of the wire format. */
+public enum Service {
+    /** Each method also has its own permission. */
+    RPC(Permission.STATUS),
+    /** A client may read only the output of a query's last stage. */
+    FEED(Permission.READ),
+    SOURCE(Permission.INGEST),
+    INGEST_REPLICATION,
+    RAFT,
+    CATALOG_WATCH,
+    REPLICA_RECOVERY,
+    /** Carries a connection to a third node. The session layer uses it itself. */
+    RELAY(Permission.STATUS);
+
+    private final Permission permission;
+
+    /** A service that declares no permission is for nodes only. */
+    Service() {
+        this(Permission.INTERNAL);
+    }
+
+    Service(Permission permission) {
+        this.permission = permission;
+    }
+
+    Permission getPermission() {
+        return permission;
+    }
+}

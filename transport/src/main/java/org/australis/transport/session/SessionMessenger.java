@@ -1,0 +1,330 @@
+package org.australis.transport.session;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.australis.core.config.ClusterConfig;
+import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
+import org.australis.core.io.Transport;
+import org.australis.core.wire.WireWriter;
+import org.australis.protocol.security.Principal;
+import org.australis.transport.Authenticator;
+import org.australis.transport.MemoryBudget;
+import org.jspecify.annotations.Nullable;
+
+/** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
+public final class SessionMessenger implements Messenger {
+    private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+
+    private record DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex) {}
+
+    private final String name;
+    private final ClusterConfig config;
+    private final RelaySelector relaySelector;
+    private final RelayPool relayPool;
+    private final MemoryBudget clientMessageBudget = MemoryBudget.createHeapShare("the messages of clients", 8);
+    private final Environment environment;
+    private final String token;
+    private final Authenticator authenticator;
+    private final Consumer<Throwable> failureListener;
+    private final Map<Service, Function<Session, SessionHandler>> acceptors = new EnumMap<>(Service.class);
+    private final Map<DialerKey, Dialer> dialers = new LinkedHashMap<>();
+    private final Map<String, Peer> peers = new LinkedHashMap<>();
+    private final LinkTimeouts timeouts;
+    private final ObserverClock observerClock;
+    private final ArrayDeque<Link> linksToFlush = new ArrayDeque<>();
+    private @Nullable WireWriter spareBuffer;
+    private Scheduler.@Nullable Timer tickTimer;
+    private int ticksPerRun;
+    private Handshake.PeerKind peerKind = Handshake.PeerKind.CLIENT;
+
+    /** See {@code Endpoints.create} for the parameters. */
+    public SessionMessenger(
+            String name,
+            String region,
+            ClusterConfig config,
+            Environment environment,
+            String token,
+            Authenticator authenticator,
+            Consumer<Throwable> failureListener) {
+        this.name = name;
+        this.environment = environment;
+        this.token = token;
+        this.authenticator = authenticator;
+        this.failureListener = failureListener;
+        this.config = config;
+        timeouts = new LinkTimeouts(environment.timeouts());
+        observerClock = new ObserverClock(environment.clock(), environment.scheduler());
+        relaySelector = new RelaySelector(
+                name,
+                region,
+                config,
+                this::isDirectlyReachable,
+                environment.random(),
+                timeouts.getRetryIntervalNanos(true));
+        relayPool = new RelayPool(this, config, region);
+    }
+
+    /** Starts accepting connections from other processes, and relaying theirs. */
+    public void acceptConnections() {
+        peerKind = Handshake.PeerKind.NODE;
+        authenticator.addRevocationListener(this::closeRevokedLinks);
+        environment.transport().listen(this::acceptConnection);
+        listen(Service.RELAY, session -> new TunnelForwarder(environment.transport(), config));
+    }
+
+    @Override
+    public Session connect(String nodeName, Service service, TrafficClass trafficClass, SessionHandler handler) {
+        return getDialer(new DialerKey(nodeName, trafficClass, 0)).addSession(service, handler);
+    }
+
+    @Override
+    public Session connectStripe(String nodeName, Service service, int stripeIndex, SessionHandler handler) {
+        return getDialer(new DialerKey(nodeName, TrafficClass.INGEST, stripeIndex))
+                .addSession(service, handler);
+    }
+
+    @Override
+    public void listen(Service service, Function<Session, SessionHandler> acceptor) {
+        if (acceptors.putIfAbsent(service, acceptor) != null) {
+            throw new IllegalStateException("service " + service + " already has an acceptor");
+        }
+    }
+
+    @Override
+    public boolean isResponsive(String nodeName) {
+        Peer peer = peers.get(nodeName);
+        return isLocal(nodeName) || (peer != null && peer.isReachable());
+    }
+
+    @Override
+    public long getObserverNanos() {
+        return observerClock.getNanos();
+    }
+
+    @Override
+    public LinkStatistics getStatistics() {
+        Map<TrafficClass, Long> unacknowledgedBytes = new EnumMap<>(TrafficClass.class);
+        List<Link> links = listLinks();
+        links.forEach(link -> unacknowledgedBytes.merge(link.getTrafficClass(), link.getBytesInFlight(), Long::sum));
+        return new LinkStatistics((int) links.stream().filter(Link::isRelayed).count(), unacknowledgedBytes);
+    }
+
+    LinkTimeouts getTimeouts() {
+        return timeouts;
+    }
+
+    /** Returns the part of the network lag that an idle loop, which polls once per tick, does not have. */
+    long getReadDelayNanos() {
+        return Math.max(0, getScheduler().getNetworkLagNanos() - timeouts.base().heartbeatIntervalNanos());
+    }
+
+    ObserverClock getObserverClock() {
+        return observerClock;
+    }
+
+    Peer getOrCreatePeer(String peerName) {
+        return peers.computeIfAbsent(peerName, _ -> new Peer(observerClock));
+    }
+
+    MemoryBudget getClientMessageBudget() {
+        return clientMessageBudget;
+    }
+
+    int getCreditBytes() {
+        return environment.capacities().creditBytes();
+    }
+
+    Clock getClock() {
+        return environment.clock();
+    }
+
+    Scheduler getScheduler() {
+        return environment.scheduler();
+    }
+
+    Authenticator getAuthenticator() {
+        return authenticator;
+    }
+
+    RelaySelector getRelaySelector() {
+        return relaySelector;
+    }
+
+    boolean isLocal(String nodeName) {
+        return name.equals(nodeName);
+    }
+
+    RelayPool getRelayPool() {
+        return relayPool;
+    }
+
+    RandomGenerator getRandom() {
+        return environment.random();
+    }
+
+    boolean hasLiveDialer(String nodeName) {
+        return dialers.containsKey(new DialerKey(nodeName, TrafficClass.LIVE, 0));
+    }
+
+    @Nullable
+    String findRelayInUse(String nodeName) {
+        Peer peer = peers.get(nodeName);
+        return peer == null ? null : peer.findRelayInUse();
+    }
+
+    @Nullable
+    Link findResumedLink(Handshake handshake, Principal principal) {
+        Peer peer = peers.get(handshake.name());
+        return peer == null
+                ? null
+                : peer.getLinks().stream()
+                        .filter(link -> link.isResumedBy(handshake, principal))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    Handshake createHandshake(TrafficClass trafficClass, long linkId, boolean isResumption) {
+        return new Handshake(name, token, trafficClass, peerKind, linkId, isResumption);
+    }
+
+    Principal authenticatePeer(Handshake handshake, Transport.Connection connection) {
+        return handshake.authenticate(
+                authenticator, config, connection instanceof LoopbackConnection ? name : connection.getCertifiedName());
+    }
+
+    @Nullable
+    Function<Session, SessionHandler> findAcceptor(Service service) {
+        return acceptors.get(service);
+    }
+
+    void reportFailure(Throwable cause) {
+        failureListener.accept(cause);
+    }
+
+    Transport.Connection openConnection(String nodeName, Transport.Handler handler) {
+        return isLocal(nodeName)
+                ? LoopbackConnection.connect(getScheduler(), handler, this::acceptConnection)
+                : environment.transport().connect(nodeName, handler);
+    }
+
+    void addLink(Link link) {
+        link.getPeer().getLinks().add(link);
+        scheduleTick();
+    }
+
+    void removeLink(Link link) {
+        link.getPeer().getLinks().remove(link);
+        if (link.getPeer().getLinks().isEmpty()) {
+            peers.remove(link.getPeerName());
+        }
+    }
+
+    /** Returns an empty buffer. An encoder that sends another message gets a second one. */
+    WireWriter acquireBuffer() {
+        WireWriter buffer = spareBuffer == null ? new WireWriter() : spareBuffer;
+        spareBuffer = null;
+        buffer.clear();
+        return buffer;
+    }
+
+    void releaseBuffer(WireWriter buffer) {
+        if (buffer.array().length <= MAX_RETAINED_BUFFER_BYTES) {
+            spareBuffer = buffer;
+        }
+    }
+
+    void requestFlush(Link link) {
+        if (linksToFlush.isEmpty()) {
+            getScheduler().execute(this::flushLinks);
+        }
+        linksToFlush.add(link);
+    }
+
+    private Dialer getDialer(DialerKey key) {
+        scheduleTick();
+        return dialers.computeIfAbsent(key, _ -> new Dialer(this, key.nodeName(), key.trafficClass()));
+    }
+
+    boolean isDirectlyReachable(String nodeName) {
+        Peer peer = peers.get(nodeName);
+        return peer != null && peer.isReachable() && peer.getLinks().stream().noneMatch(Link::isRelayed);
+    }
+
+    private List<Link> listLinks() {
+        List<Link> links = new ArrayList<>();
+        peers.values().forEach(peer -> links.addAll(peer.getLinks()));
+        return links;
+    }
+
+    private Transport.Handler acceptConnection(Transport.Connection connection) {
+        return new InboundConnection(this, connection);
+    }
+
+    private void closeRevokedLinks() {
+        for (Link link : listLinks()) {
+            if (authenticator.isRevoked(link.getPrincipal())) {
+                link.refusePeer(Authenticator.createInvalidTokenError());
+            } else if (authenticator.isOwnNodeRemoved()) {
+                link.close("this node has been removed");
+            }
+        }
+    }
+
+    private void flushLinks() {
+        while (!linksToFlush.isEmpty()) {
+            linksToFlush.remove().flush();
+        }
+    }
+
+    void scheduleTick() {
+        setTicksPerRun(1);
+    }
+
+    /** A {@code count} of 0 stops the ticks. */
+    private void setTicksPerRun(int count) {
+        if (count != ticksPerRun) {
+            ticksPerRun = count;
+            if (tickTimer != null) {
+                tickTimer.cancel();
+            }
+            tickTimer =
+                    count == 0 ? null : getScheduler().scheduleUrgently(count * timeouts.getTickNanos(), this::tick);
+            advanceObserverClock();
+        }
+    }
+
+    private void advanceObserverClock() {
+        observerClock.tick((ticksPerRun + 1) * timeouts.getTickNanos());
+    }
+
+    private void tick() {
+        advanceObserverClock();
+        long now = getClock().monotonicNanos();
+        boolean isIdle = true;
+        for (Link link : listLinks()) {
+            link.tick(now);
+            isIdle &= link.isControl();
+        }
+        long observedNanos = observerClock.getNanos();
+        relayPool.tick(observedNanos);
+        for (Map.Entry<DialerKey, Dialer> entry : new ArrayList<>(dialers.entrySet())) {
+            if (!entry.getValue().tick(observedNanos)) {
+                dialers.remove(entry.getKey());
+            }
+        }
+        if (dialers.isEmpty() && peers.isEmpty()) {
+            setTicksPerRun(0);
+        } else if (isIdle && dialers.values().stream().allMatch(Dialer::isSettled)) {
+            setTicksPerRun(LinkTimeouts.IDLE_TICK_FACTOR);
+        }
+    }
+}
