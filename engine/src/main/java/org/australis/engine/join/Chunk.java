@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * the last bucket.
  */
 final class Chunk {
-    static final int NO_TIME_COLUMN = -1;
+    static final int NO_COLUMN = -1;
 
     /** The exchange partitions rows by the same hash, so the buckets use bits from its middle. */
     private static final int BUCKET_SHIFT = 20;
@@ -40,6 +40,9 @@ final class Chunk {
     /** The count of the leading rows that have no NULL key or time. */
     final int matchableCount;
 
+    /** A column in which all rows are known to have one value, or {@link #NO_COLUMN}. */
+    final int constantColumn;
+
     private final int[] bucketOffsets;
     private final int bucketMask;
 
@@ -52,9 +55,14 @@ final class Chunk {
     /**
      * Indexes a non-empty batch.
      *
-     * @param timeColumn {@link #NO_TIME_COLUMN} to give every row the time 0
+     * @param timeColumn {@link #NO_COLUMN} to give every row the time 0
      */
     Chunk(Batch batch, List<Integer> keys, int timeColumn) {
+        this(batch, keys, timeColumn, NO_COLUMN);
+    }
+
+    Chunk(Batch batch, List<Integer> keys, int timeColumn, int constantColumn) {
+        this.constantColumn = constantColumn;
         int rowCount = batch.rowCount();
         int bucketCount = keys.isEmpty() ? 1 : 2 * Integer.highestOneBit(rowCount);
         bucketMask = bucketCount - 1;
@@ -96,6 +104,7 @@ final class Chunk {
     /** Shares the indexes of {@code source}. {@code rows} differs from its rows only in columns that are not indexed. */
     Chunk(Chunk source, Batch rows) {
         this.rows = rows;
+        constantColumn = NO_COLUMN;
         times = source.times;
         hashes = source.hashes;
         minTime = source.minTime;

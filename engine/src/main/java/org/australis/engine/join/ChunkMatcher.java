@@ -19,6 +19,7 @@ final class ChunkMatcher {
     private static final int FIRST_ROUND_CANDIDATE_COUNT = 2;
 
     private final @Nullable ValueBand band;
+    private final @Nullable Inequality inequality;
     private final AdaptiveFilter filter;
     private RowPairs buffer = RowPairs.allocate(0);
     private volatile boolean isCancelled;
@@ -31,6 +32,7 @@ final class ChunkMatcher {
 
     ChunkMatcher(JoinCondition condition, FailureListener failures) {
         band = condition.band();
+        inequality = condition.inequality();
         filter = condition.predicate().createFilter(failures);
     }
 
@@ -50,7 +52,7 @@ final class ChunkMatcher {
 
     /** Passes every pair to {@code consumer}. The smaller chunk probes the larger one. */
     void findPairs(Chunk left, Chunk right, TimeRange range, PairConsumer consumer) {
-        if (!range.canOverlap(left, right)) {
+        if (!canHavePairs(left, right, range)) {
             return;
         }
         Probe probe = createProbe(left, right, range, left.matchableCount <= right.matchableCount, consumer);
@@ -72,7 +74,7 @@ final class ChunkMatcher {
      */
     void findMatches(
             Chunk left, int[] leftRows, Chunk right, TimeRange range, long[] matchTimes, boolean needsEarliest) {
-        if (!range.canOverlap(left, right)) {
+        if (!canHavePairs(left, right, range)) {
             return;
         }
         Probe probe = createProbe(left, right, range, true, (pairs, count) -> {
@@ -120,6 +122,9 @@ final class ChunkMatcher {
      * Returns false, with an incomplete result, if that takes more candidates than the left chunk has rows.
      */
     boolean tryFindFewMatches(Chunk left, Chunk right, TimeRange range, Int2LongMap matchTimes) {
+        if (!canHavePairs(left, right, range)) {
+            return true;
+        }
         if (right.matchableCount >= left.matchableCount) {
             return false;
         }
@@ -160,6 +165,10 @@ final class ChunkMatcher {
                         band == null ? null : band.reverseSides(),
                         new RowPairs(/* leftRows= */ buffer.rightRows(), /* rightRows= */ buffer.leftRows()),
                         bufferConsumer);
+    }
+
+    private boolean canHavePairs(Chunk left, Chunk right, TimeRange range) {
+        return range.canOverlap(left, right) && (inequality == null || !inequality.excludesAllPairs(left, right));
     }
 
     private static long computePairTime(Chunk left, Chunk right, RowPairs pairs, int index) {

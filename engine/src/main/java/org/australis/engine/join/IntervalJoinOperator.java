@@ -47,6 +47,8 @@ public final class IntervalJoinOperator implements Operator {
             PlanNode.IntervalJoin node,
             Schema schema,
             JoinCondition condition,
+            ChunkBuilder leftBuilder,
+            ChunkBuilder rightBuilder,
             long leftRetention,
             boolean isSelfJoin,
             long rightRetention) {}
@@ -56,10 +58,8 @@ public final class IntervalJoinOperator implements Operator {
         node = program.node();
         range = new TimeRange(node.lower(), node.upper());
         matcher = new ChunkMatcher(program.condition(), errors);
-        left = new JoinSide(node.leftKeys(), node.leftTime().index());
-        right = program.isSelfJoin()
-                ? left
-                : new JoinSide(node.rightKeys(), node.rightTime().index());
+        left = new JoinSide(program.leftBuilder());
+        right = program.isSelfJoin() ? left : new JoinSide(program.rightBuilder());
         sides = program.isSelfJoin() ? List.of(left) : List.of(left, right);
     }
 
@@ -71,10 +71,19 @@ public final class IntervalJoinOperator implements Operator {
         long probeDelay = emitsUnmatchedRows(node.type())
                 ? node.computeProbeDelay()
                 : node.leftTime().maxOffset();
+        Inequality inequality = condition.inequality();
         Program program = new Program(
                 node,
                 node.schema(),
                 condition,
+                new ChunkBuilder(
+                        node.leftKeys(),
+                        node.leftTime().index(),
+                        inequality == null ? Chunk.NO_COLUMN : inequality.leftColumn()),
+                new ChunkBuilder(
+                        node.rightKeys(),
+                        node.rightTime().index(),
+                        inequality == null ? Chunk.NO_COLUMN : inequality.rightColumn()),
                 leftRetention,
                 node.type() == JoinType.INNER
                         && node.left().equals(node.right())
@@ -95,18 +104,17 @@ public final class IntervalJoinOperator implements Operator {
     public void advance(long boundary, Consumer<Batch> output) {
         int oldLeftCount = left.getChunkCount();
         int oldRightCount = right.getChunkCount();
-        Chunk newLeft = left.indexPendingRows();
-        Chunk newRight = program.isSelfJoin() ? newLeft : right.indexPendingRows();
+        sides.forEach(JoinSide::indexPendingRows);
         if (node.type() == JoinType.INNER || node.type() == JoinType.LEFT) {
-            for (int index = 0; newLeft != null && index < right.getChunkCount(); index++) {
-                matcher.emitPairs(newLeft, right.getChunk(index), range, output);
-            }
-            for (int index = 0; newRight != null && index < oldLeftCount; index++) {
-                matcher.emitPairs(left.getChunk(index), newRight, range, output);
+            for (int leftIndex = 0; leftIndex < left.getChunkCount(); leftIndex++) {
+                int firstRightIndex = leftIndex < oldLeftCount ? oldRightCount : 0;
+                for (int rightIndex = firstRightIndex; rightIndex < right.getChunkCount(); rightIndex++) {
+                    matcher.emitPairs(left.getChunk(leftIndex), right.getChunk(rightIndex), range, output);
+                }
             }
         } else if (node.type() == JoinType.SEMI) {
             for (int index = 0; index < left.getChunkCount(); index++) {
-                emitMatchedRows(index, index < oldLeftCount ? oldRightCount : 0, output);
+                emitMatchedRows(index, index < oldLeftCount ? oldRightCount : 0, oldRightCount, output);
             }
         }
         for (int index = 0; emitsUnmatchedRows(node.type()) && index < left.getChunkCount(); index++) {
@@ -122,15 +130,17 @@ public final class IntervalJoinOperator implements Operator {
     }
 
     /** Emits and removes the rows of a left chunk that have a partner from {@code firstRightChunk} on. */
-    private void emitMatchedRows(int leftIndex, int firstRightChunk, Consumer<Batch> output) {
+    private void emitMatchedRows(int leftIndex, int firstRightChunk, int firstNewRightChunk, Consumer<Batch> output) {
         if (firstRightChunk == right.getChunkCount()) {
             return;
         }
         Chunk chunk = left.getChunk(leftIndex);
         BitSet emittedRows = left.getRemovedRows(leftIndex);
         Int2LongMap matchTimes = new Int2LongOpenHashMap();
-        if (firstRightChunk < right.getChunkCount() - 1
-                || !matcher.tryFindFewMatches(chunk, right.getChunk(firstRightChunk), range, matchTimes)) {
+        if (firstRightChunk < firstNewRightChunk
+                || !IntStream.range(firstRightChunk, right.getChunkCount())
+                        .allMatch(
+                                index -> matcher.tryFindFewMatches(chunk, right.getChunk(index), range, matchTimes))) {
             long[] allTimes = findMatchTimes(chunk, chunk.selectRows(row -> !emittedRows.get(row)), firstRightChunk);
             emitAndRemoveRows(
                     leftIndex, chunk.selectRows(row -> allTimes[row] != Timestamps.END), row -> allTimes[row], output);

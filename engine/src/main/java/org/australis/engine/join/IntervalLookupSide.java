@@ -16,7 +16,7 @@ final class IntervalLookupSide implements LookupSide {
 
     IntervalLookupSide(PlanNode.IntervalJoin node) {
         this.node = node;
-        rows = new JoinSide(node.rightKeys(), node.rightTime().index());
+        rows = new JoinSide(new ChunkBuilder(node.rightKeys(), node.rightTime().index(), Chunk.NO_COLUMN));
     }
 
     @Override

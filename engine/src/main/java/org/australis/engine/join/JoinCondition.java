@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param predicate the equality of the keys, which resolves hash collisions, and the join's other conditions
  * @param band a necessary condition of {@code predicate} that an index can answer
+ * @param inequality a necessary condition of {@code predicate} that can exclude whole chunks
  */
-record JoinCondition(CompiledCondition predicate, @Nullable ValueBand band) {
+record JoinCondition(
+        CompiledCondition predicate,
+        @Nullable ValueBand band,
+        @Nullable Inequality inequality) {
     static JoinCondition compile(
             Schema left,
             List<Integer> leftKeys,
@@ -47,6 +51,7 @@ record JoinCondition(CompiledCondition predicate, @Nullable ValueBand band) {
         }
         return new JoinCondition(
                 CompiledCondition.compileJoinCondition(conjuncts, left.size()),
-                condition == null ? null : ValueBand.findBand(condition, left.size()));
+                condition == null ? null : ValueBand.findBand(condition, left.size()),
+                condition == null ? null : Inequality.findInequality(condition, left.size()));
     }
 }

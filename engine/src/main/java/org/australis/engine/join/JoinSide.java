@@ -9,11 +9,11 @@ import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.engine.state.BatchChunks;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The retained rows of one input of an interval join. Each boundary adds one chunk. Runs of chunks of one level are merged
- * into a chunk of the next level, so a probe visits a number of chunks that is logarithmic in the boundaries per interval.
+ * The retained rows of one input of an interval join. Each boundary adds one run, which has one chunk unless the
+ * {@link ChunkBuilder} divides it. Runs of one level are merged into a run of the next level, so a probe visits a number of
+ * chunks that is logarithmic in the boundaries per interval.
  */
 final class JoinSide {
     private static final int MERGE_FAN_IN = 4;
@@ -23,15 +23,15 @@ final class JoinSide {
 
     private static final int MAX_LEVEL = 16;
 
-    private final List<Integer> keys;
-    private final int timeColumn;
+    private final ChunkBuilder chunkBuilder;
     private final List<Batch> pendingBatches = new ArrayList<>();
     private List<Entry> entries = new ArrayList<>();
     private long pendingBytes;
     private long chunkBytes;
+    private long nextRunId;
 
     /** Forks share an entry, so {@code removedRows} is never modified. */
-    private record Entry(Chunk chunk, int level, BitSet removedRows) {
+    private record Entry(Chunk chunk, long runId, int level, BitSet removedRows) {
         Batch selectLiveRows(long minTime) {
             if (removedRows.isEmpty() && minTime <= chunk.minTime) {
                 return chunk.rows;
@@ -41,9 +41,8 @@ final class JoinSide {
         }
     }
 
-    JoinSide(List<Integer> keys, int timeColumn) {
-        this.keys = keys;
-        this.timeColumn = timeColumn;
+    JoinSide(ChunkBuilder chunkBuilder) {
+        this.chunkBuilder = chunkBuilder;
     }
 
     void addPendingRows(Batch batch) {
@@ -51,17 +50,13 @@ final class JoinSide {
         pendingBytes += batch.estimateBytes();
     }
 
-    /** Moves the rows accepted since the last call into a new last chunk, and returns it; null if there are none. */
-    @Nullable
-    Chunk indexPendingRows() {
-        if (pendingBatches.isEmpty()) {
-            return null;
+    /** Moves the rows accepted since the last call into new chunks, which follow the existing ones. */
+    void indexPendingRows() {
+        if (!pendingBatches.isEmpty()) {
+            addChunks(Batch.concatenate(pendingBatches), nextRunId++, 0);
+            pendingBatches.clear();
+            pendingBytes = 0;
         }
-        Batch batch = Batch.concatenate(pendingBatches);
-        pendingBatches.clear();
-        pendingBytes = 0;
-        addChunk(batch, 0);
-        return entries.getLast().chunk();
     }
 
     int getChunkCount() {
@@ -82,7 +77,7 @@ final class JoinSide {
         Entry entry = entries.get(index);
         BitSet removedRows = (BitSet) entry.removedRows().clone();
         IntStream.of(rows).forEach(removedRows::set);
-        entries.set(index, new Entry(entry.chunk(), entry.level(), removedRows));
+        entries.set(index, new Entry(entry.chunk(), entry.runId(), entry.level(), removedRows));
     }
 
     /**
@@ -101,19 +96,20 @@ final class JoinSide {
                 continue;
             }
             if (chunk.minTime < minKeptTime || 2 * entry.removedRows().cardinality() > chunk.getRowCount()) {
-                addChunk(entry.selectLiveRows(minLiveTime), entry.level());
+                addChunks(entry.selectLiveRows(minLiveTime), entry.runId(), entry.level());
             } else {
                 addEntry(entry);
             }
         }
-        while (canMergeLastChunks()) {
-            mergeLastChunks();
+        for (int first = findMergeStart(); first >= 0; first = findMergeStart()) {
+            mergeChunks(first);
         }
     }
 
     void copyFrom(JoinSide other) {
         entries = new ArrayList<>(other.entries);
         chunkBytes = other.chunkBytes;
+        nextRunId = other.nextRunId;
     }
 
     void writeState(WireWriter writer) {
@@ -126,7 +122,7 @@ final class JoinSide {
     void readState(WireReader reader) {
         for (int count = reader.readCount(reader.remaining()); count > 0; count--) {
             int level = reader.readCount(MAX_LEVEL);
-            addChunk(BatchChunks.readBatch(reader), level);
+            addChunks(BatchChunks.readBatch(reader), nextRunId++, level);
         }
     }
 
@@ -134,9 +130,9 @@ final class JoinSide {
         return pendingBytes + chunkBytes;
     }
 
-    private void addChunk(Batch rows, int level) {
-        if (!rows.isEmpty()) {
-            addEntry(new Entry(new Chunk(rows, keys, timeColumn), level, new BitSet(0)));
+    private void addChunks(Batch rows, long runId, int level) {
+        for (Chunk chunk : chunkBuilder.buildChunks(rows)) {
+            addEntry(new Entry(chunk, runId, level, new BitSet(0)));
         }
     }
 
@@ -145,29 +141,32 @@ final class JoinSide {
         chunkBytes += entry.chunk().estimateBytes();
     }
 
-    private boolean canMergeLastChunks() {
-        if (entries.size() < MERGE_FAN_IN) {
-            return false;
-        }
+    /** Returns the first entry of the last {@link #MERGE_FAN_IN} runs if they can be merged, or -1. */
+    private int findMergeStart() {
         long rowCount = 0;
-        for (int index = entries.size() - MERGE_FAN_IN; index < entries.size(); index++) {
-            if (entries.get(index).level() != entries.getLast().level()) {
-                return false;
+        int runCount = 0;
+        for (int index = entries.size() - 1; index >= 0; index--) {
+            Entry entry = entries.get(index);
+            rowCount += entry.chunk().getRowCount();
+            if (entry.level() != entries.getLast().level() || rowCount > MAX_MERGED_ROW_COUNT) {
+                return -1;
             }
-            rowCount += getChunk(index).getRowCount();
+            if ((index == 0 || entries.get(index - 1).runId() != entry.runId()) && ++runCount == MERGE_FAN_IN) {
+                return index;
+            }
         }
-        return rowCount <= MAX_MERGED_ROW_COUNT;
+        return -1;
     }
 
-    private void mergeLastChunks() {
+    private void mergeChunks(int firstIndex) {
         int level = Math.min(entries.getLast().level() + 1, MAX_LEVEL);
-        List<Entry> merged = entries.subList(entries.size() - MERGE_FAN_IN, entries.size());
+        List<Entry> merged = entries.subList(firstIndex, entries.size());
         List<Batch> batches = new ArrayList<>();
         for (Entry entry : merged) {
             batches.add(entry.selectLiveRows(Timestamps.BEGINNING));
             chunkBytes -= entry.chunk().estimateBytes();
         }
         merged.clear();
-        addChunk(Batch.concatenate(batches), level);
+        addChunks(Batch.concatenate(batches), nextRunId++, level);
     }
 }

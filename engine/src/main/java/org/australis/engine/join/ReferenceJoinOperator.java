@@ -53,12 +53,12 @@ public final class ReferenceJoinOperator implements StatelessOperator {
         // A pair has the later result time of its rows, which must be that of the input row.
         Batch timeless =
                 new Batch(rows.rowCount(), BatchChunks.repeatTime(Timestamps.BEGINNING, rows.rowCount()), columns);
-        return new LookupSide.Part(new Chunk(timeless, node.tableKeys(), Chunk.NO_TIME_COLUMN), TimeRange.UNBOUNDED);
+        return new LookupSide.Part(new Chunk(timeless, node.tableKeys(), Chunk.NO_COLUMN), TimeRange.UNBOUNDED);
     }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        matcher.joinRows(batch, Chunk.NO_TIME_COLUMN, table, output);
+        matcher.joinRows(batch, Chunk.NO_COLUMN, table, output);
     }
 
     @Override

@@ -21,7 +21,7 @@ import org.australis.engine.plan.PlanNode;
 record VersionRun(Chunk versions, Chunk keyIndex) {
     /** Indexes a non-empty batch that has the column of validity ends. */
     static VersionRun create(Batch rows, PlanNode.TemporalJoin node) {
-        Chunk versions = copyEnds(new Chunk(rows, node.rightKeys(), Chunk.NO_TIME_COLUMN));
+        Chunk versions = copyEnds(new Chunk(rows, node.rightKeys(), Chunk.NO_COLUMN));
         return new VersionRun(versions, indexPrimaryKeys(versions.rows, node.primaryKey()));
     }
 
@@ -34,9 +34,7 @@ record VersionRun(Chunk versions, Chunk keyIndex) {
                         ? rows.getColumn(primaryKey.get(index))
                         : new Column.Ints(IntStream.range(0, rows.rowCount()).toArray(), null));
         return new Chunk(
-                new Batch(rows.rowCount(), rows.times(), columns),
-                listKeyIndexColumns(primaryKey),
-                Chunk.NO_TIME_COLUMN);
+                new Batch(rows.rowCount(), rows.times(), columns), listKeyIndexColumns(primaryKey), Chunk.NO_COLUMN);
     }
 
     /** Compiles the equality of two rows in the layout of {@link #keyIndex}. */
