@@ -8,8 +8,9 @@ import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
 /**
- * The self-describing binary form of a batch. Integers are stored as offsets from the column's minimum in 0, 1, 2, 4
- * or 8 bytes. Doubles are stored as their bits.
+ * The self-describing binary form of a batch. In a plain column, integers are offsets from the column's minimum in 0, 1, 2,
+ * 4 or 8 bytes, and doubles are their bits. A {@linkplain CompactColumnCodec compact} column is smaller and takes longer to
+ * write and read. Each column's first byte says which it is.
  */
 public final class BatchCodec {
     public static final int MAX_ROW_COUNT = 1 << 22;
@@ -23,11 +24,24 @@ public final class BatchCodec {
 
     private static final PhysicalType[] TYPES = PhysicalType.values();
 
+    /** Is added to the ordinal of a compact column's type. */
+    private static final int COMPACT_FLAG = 0x40;
+
     private BatchCodec() {}
 
     public static byte[] encode(Batch batch) {
-        WireWriter writer = new WireWriter(Math.toIntExact(batch.estimateBytes() + 16L * (batch.columns().length + 2)));
-        write(writer, batch);
+        return encodeBatch(batch, false);
+    }
+
+    /** Encodes a batch with compact columns, which the first release cannot read. */
+    public static byte[] encodeCompactly(Batch batch) {
+        return encodeBatch(batch, true);
+    }
+
+    private static byte[] encodeBatch(Batch batch, boolean isCompact) {
+        WireWriter writer = new WireWriter(
+                Math.toIntExact(batch.estimateBytes() / (isCompact ? 2 : 1) + 16L * (batch.columns().length + 2)));
+        writeBatch(writer, batch, isCompact);
         return writer.toByteArray();
     }
 
@@ -37,6 +51,10 @@ public final class BatchCodec {
 
     /** Writes a batch, or throws LIMIT_EXCEEDED if it is too large to be read again. */
     public static void write(WireWriter writer, Batch batch) {
+        writeBatch(writer, batch, false);
+    }
+
+    private static void writeBatch(WireWriter writer, Batch batch, boolean isCompact) {
         int rowCount = batch.rowCount();
         if (rowCount > MAX_ROW_COUNT || (long) rowCount * batch.columns().length > MAX_VALUE_COUNT) {
             throw new AustralisException(
@@ -49,8 +67,14 @@ public final class BatchCodec {
             return;
         }
         writer.writeVarLong(batch.columns().length);
+        CompactColumnCodec compactCodec = isCompact ? new CompactColumnCodec(rowCount) : null;
         for (Column column : batch.columns()) {
-            writeColumn(writer, column, rowCount);
+            writer.writeByte(column.physicalType().ordinal() + (isCompact ? COMPACT_FLAG : 0));
+            if (compactCodec == null) {
+                writeColumn(writer, column, rowCount);
+            } else {
+                compactCodec.writeColumn(writer, column);
+            }
         }
         int timeColumn = batch.findTimeColumn();
         writer.writeVarLong(timeColumn + 1L);
@@ -82,8 +106,15 @@ public final class BatchCodec {
         if (rowCount * (columns.length + 1L) > MAX_UNCHECKED_VALUE_COUNT) {
             skipColumns(reader.duplicate(), rowCount, columns.length);
         }
+        CompactColumnCodec compactCodec = null;
         for (int index = 0; index < columns.length; index++) {
-            columns[index] = readColumn(reader, rowCount);
+            int tag = reader.readByte();
+            if (tag < COMPACT_FLAG) {
+                columns[index] = readColumn(reader, decodeType(reader, tag), rowCount);
+            } else {
+                compactCodec = compactCodec == null ? new CompactColumnCodec(rowCount) : compactCodec;
+                columns[index] = compactCodec.readColumn(reader, decodeType(reader, tag));
+            }
         }
         int timeColumn = reader.readCount(columns.length) - 1;
         if (timeColumn < 0) {
@@ -102,7 +133,12 @@ public final class BatchCodec {
     private static void skipColumns(WireReader reader, int rowCount, int columnCount) {
         PhysicalType[] types = new PhysicalType[columnCount];
         for (int index = 0; index < columnCount; index++) {
-            types[index] = reader.readEnum(TYPES);
+            int tag = reader.readByte();
+            types[index] = decodeType(reader, tag);
+            if (tag >= COMPACT_FLAG) {
+                CompactColumnCodec.skipColumn(reader, types[index], rowCount);
+                continue;
+            }
             if (reader.readBoolean()) {
                 reader.readView(reader.readVarLong());
             }
@@ -121,12 +157,20 @@ public final class BatchCodec {
         }
     }
 
+    private static PhysicalType decodeType(WireReader reader, int tag) {
+        int ordinal = tag & ~COMPACT_FLAG;
+        if (ordinal >= TYPES.length) {
+            throw reader.createError("unknown PhysicalType code " + tag);
+        }
+        return TYPES[ordinal];
+    }
+
     private static AustralisException createTimeColumnError(WireReader reader, int timeColumn) {
         return reader.createError("time column " + timeColumn + " does not hold 64-bit integers");
     }
 
     private static void writeColumn(WireWriter writer, Column column, int rowCount) {
-        writer.writeEnum(column.physicalType());
+
         boolean[] nulls = column.nulls();
         writer.writeBoolean(nulls != null);
         if (nulls != null) {
@@ -152,8 +196,7 @@ public final class BatchCodec {
         }
     }
 
-    private static Column readColumn(WireReader reader, int rowCount) {
-        PhysicalType type = reader.readEnum(TYPES);
+    private static Column readColumn(WireReader reader, PhysicalType type, int rowCount) {
         boolean[] nulls = null;
         if (reader.readBoolean()) {
             BitSet bits = BitSet.valueOf(reader.readBytes());

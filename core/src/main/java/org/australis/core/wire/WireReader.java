@@ -77,6 +77,11 @@ public final class WireReader {
         throw createError("variable-length integer is longer than 10 bytes");
     }
 
+    public long readSignedVarLong() {
+        long bits = readVarLong();
+        return (bits >>> 1) ^ -(bits & 1);
+    }
+
     /** Reads a variable-length integer in {@code [0, maximum]}. */
     public int readCount(int maximum) {
         long value = readVarLong();
@@ -105,6 +110,11 @@ public final class WireReader {
     public byte[] readRaw(int length) {
         int start = advancePosition(length);
         return Arrays.copyOfRange(buffer, start, start + length);
+    }
+
+    /** Reads {@code length} bytes to the start of {@code target}. */
+    public void readInto(byte[] target, int length) {
+        System.arraycopy(buffer, advancePosition(length), target, 0, length);
     }
 
     public String readString() {

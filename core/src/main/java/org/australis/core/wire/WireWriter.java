@@ -74,6 +74,11 @@ public final class WireWriter {
         writeByte((int) remainder);
     }
 
+    /** Writes a zigzag varint, which is short if the value is near 0. */
+    public void writeSignedVarLong(long value) {
+        writeVarLong((value << 1) ^ (value >> 63));
+    }
+
     public void writeEnum(Enum<?> value) {
         writeByte(value.ordinal());
     }

@@ -166,7 +166,7 @@ final class DistinctAccumulator implements Accumulator {
         int position = 0;
         for (int group = 0; group < groupCount; group++) {
             for (long bits = bitmaps[group]; bits != 0; bits &= bits - 1) {
-                data[position++] = (byte) encodeZigzag(Long.numberOfTrailingZeros(bits));
+                data[position++] = (byte) (Long.numberOfTrailingZeros(bits) << 1);
             }
         }
         return new Column.Bytes(offsets, data, null);
@@ -220,9 +220,9 @@ final class DistinctAccumulator implements Accumulator {
 
     private static void writeValue(WireWriter writer, Column values, int row) {
         if (values instanceof Column.Ints ints) {
-            writer.writeVarLong(encodeZigzag(ints.values()[row]));
+            writer.writeSignedVarLong(ints.values()[row]);
         } else if (values instanceof Column.Longs longs) {
-            writer.writeVarLong(encodeZigzag(longs.values()[row]));
+            writer.writeSignedVarLong(longs.values()[row]);
         } else if (values instanceof Column.Doubles doubles) {
             writer.writeDouble(doubles.values()[row]);
         } else if (values instanceof Column.Bytes bytes) {
@@ -233,21 +233,13 @@ final class DistinctAccumulator implements Accumulator {
 
     private void readValue(WireReader reader, ColumnBuilder values) {
         switch (type) {
-            case INT -> values.appendInt((int) decodeZigzag(reader.readVarLong()));
-            case LONG -> values.appendLong(decodeZigzag(reader.readVarLong()));
+            case INT -> values.appendInt((int) reader.readSignedVarLong());
+            case LONG -> values.appendLong(reader.readSignedVarLong());
             case DOUBLE -> values.appendDouble(reader.readDouble());
             case BYTES -> {
                 byte[] bytes = reader.readBytes();
                 values.appendBytes(bytes, 0, bytes.length);
             }
         }
-    }
-
-    private static long encodeZigzag(long value) {
-        return (value << 1) ^ (value >> 63);
-    }
-
-    private static long decodeZigzag(long bits) {
-        return (bits >>> 1) ^ -(bits & 1);
     }
 }
