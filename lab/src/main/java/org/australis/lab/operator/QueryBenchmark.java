@@ -1,64 +1,79 @@
 package org.australis.lab.operator;
 
-import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
+import org.australis.lab.skywatch.workload.QueryFamily;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.australis.lab.skywatch.workload.SkyWatchWorkload;
-import org.australis.sql.LocalQuery;
 import org.australis.sql.QueryPlanner;
 import org.australis.sql.catalog.MemoryCatalog;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 
 /**
- * Prints the CPU time of the planned Sky Watch queries by family, with one replica in one thread and no I/O. The first
- * pass includes the warm-up. The optional argument is a regular expression that selects queries by name.
+ * Prints the CPU time and the output of the Sky Watch queries by family, for one replica of each in one thread; see
+ * {@link QueryRun}. The phases are 20 s of ordinary traffic with one storm, and then 10 s with the hot key. The first pass
+ * includes the warm-up.
+ *
+ * <p>The optional arguments are a regular expression that selects queries by name, the number of passes, and the
+ * milliseconds of traffic in a step, which are a multiple of 50 and divide 10,000.
  */
 public final class QueryBenchmark {
-    private static final int SECONDS = 30;
-    private static final int PASS_COUNT = 3;
+    private static final int HOT_KEY_START_TICK = 20 * SkyWatchTraffic.TICKS_PER_SECOND;
+    private static final int END_TICK = 30 * SkyWatchTraffic.TICKS_PER_SECOND;
 
-    private final SkyWatchTraffic traffic =
-            new SkyWatchTraffic(1, 400_000, SkyWatchTraffic.FULL_SITE_COUNT, SkyWatchTraffic.DEFAULT_START_TIME);
+    private final SkyWatchTraffic traffic = new SkyWatchTraffic(
+            1,
+            400_000,
+            SkyWatchTraffic.FULL_SITE_COUNT,
+            SkyWatchTraffic.DEFAULT_START_TIME,
+            new SkyWatchTraffic.Schedule(0, HOT_KEY_START_TICK, END_TICK));
+    private final Map<SkyWatchQuery, QueryRun> runs = new LinkedHashMap<>();
+    private final int stepTickCount;
 
-    /** One query of one pass, and what it has used. */
-    private static final class Run {
-        private final SkyWatchQuery query;
-        private final LocalQuery execution;
-        private long cpuNanos;
-        private long outputRowCount;
-
-        Run(SkyWatchQuery query, LocalQuery execution) {
-            this.query = query;
-            this.execution = execution;
+    /** The usage of one family in one phase. */
+    private record FamilyUsage(QueryRun.Usage scans, QueryRun.Usage stages) {
+        FamilyUsage() {
+            this(new QueryRun.Usage(), new QueryRun.Usage());
         }
     }
 
-    private QueryBenchmark() {}
+    private QueryBenchmark(Map<SkyWatchQuery, QueryPlan> plans, int stepTickCount) {
+        this.stepTickCount = stepTickCount;
+        PipelineOptions options = new PipelineOptions(
+                Timestamps.BEGINNING,
+                Map.of(SkyWatchWorkload.KNOWN_SOURCES_TABLE, traffic.getKnownSources()),
+                Long.MAX_VALUE);
+        plans.forEach((query, plan) -> runs.put(query, new QueryRun(query, plan, options)));
+    }
 
     public static void main(String[] arguments) {
         Pattern namePattern = Pattern.compile(arguments.length > 0 ? arguments[0] : "");
+        int passCount = arguments.length > 1 ? Integer.parseInt(arguments[1]) : 3;
+        long stepDuration = (arguments.length > 2 ? Long.parseLong(arguments[2]) : 100) * Timestamps.MILLISECOND;
         Map<SkyWatchQuery, QueryPlan> plans = new LinkedHashMap<>();
         for (SkyWatchQuery query : SkyWatchWorkload.listQueries(SkyWatchWorkload.FULL_REGION_COUNT, namePattern)) {
             plans.put(query, planQuery(query));
         }
-        QueryBenchmark benchmark = new QueryBenchmark();
-        for (int pass = 1; pass <= PASS_COUNT; pass++) {
-            System.out.println("Pass " + pass);
-            printFamilies(benchmark.runPass(plans));
+        for (int pass = 1; pass <= passCount; pass++) {
+            QueryBenchmark benchmark = new QueryBenchmark(plans, (int) (stepDuration / SkyWatchTraffic.TICK_DURATION));
+            benchmark.runPhase("Pass " + pass, 0, HOT_KEY_START_TICK);
+            benchmark.runPhase("Pass " + pass + ", hot key", HOT_KEY_START_TICK, END_TICK);
         }
     }
 
@@ -71,56 +86,71 @@ public final class QueryBenchmark {
                 statement.options().plannerOptions());
     }
 
-    private List<Run> runPass(Map<SkyWatchQuery, QueryPlan> plans) {
-        PipelineOptions options = new PipelineOptions(
-                Timestamps.BEGINNING,
-                Map.of(SkyWatchWorkload.KNOWN_SOURCES_TABLE, traffic.getKnownSources()),
-                Long.MAX_VALUE);
-        List<Run> runs = new ArrayList<>();
-        plans.forEach((query, plan) -> runs.add(new Run(query, new LocalQuery(plan, options))));
-        for (int tick = 0; tick < SECONDS * SkyWatchTraffic.TICKS_PER_SECOND; tick++) {
-            List<Batch> regions = generateRegions(tick);
-            Batch notices = traffic.generateNotices(tick);
-            for (Run run : runs) {
-                long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-                for (int regionIndex : run.query.regionIndexes()) {
-                    run.execution.accept(SkyWatchWorkload.DETECTIONS_TABLE, regions.get(regionIndex));
-                }
-                run.execution.accept(SkyWatchWorkload.NOTICES_TABLE, notices);
-                run.outputRowCount +=
-                        run.execution.advance(traffic.getTickStart(tick + 1L)).rowCount();
-                run.cpuNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
+    private void runPhase(String title, int firstTick, int endTick) {
+        Map<QueryFamily, FamilyUsage> usages = new TreeMap<>();
+        Function<SkyWatchQuery, FamilyUsage> getUsage =
+                query -> usages.computeIfAbsent(query.family(), _ -> new FamilyUsage());
+        for (int tick = firstTick; tick < endTick; tick += stepTickCount) {
+            long from = traffic.getTickStart(tick);
+            long to = traffic.getTickStart((long) tick + stepTickCount);
+            for (int regionIndex :
+                    IntStream.range(0, SkyWatchWorkload.FULL_REGION_COUNT).toArray()) {
+                Map<String, Batch> rowsByTable = generateRows(regionIndex, tick);
+                runs.forEach((query, run) -> run.runScans(
+                        regionIndex,
+                        rowsByTable,
+                        from,
+                        to,
+                        getUsage.apply(query).scans()));
             }
+            runs.forEach((query, run) ->
+                    run.runStages(from, to, getUsage.apply(query).stages()));
         }
-        // Closing the input emits the open windows, so that the row counts equal those of a batch query.
-        for (Run run : runs) {
-            run.outputRowCount += run.execution.advance(Timestamps.END).rowCount();
-        }
-        return runs;
-    }
-
-    private List<Batch> generateRegions(int tick) {
-        return IntStream.range(0, SkyWatchWorkload.FULL_REGION_COUNT)
-                .mapToObj(regionIndex -> Batch.concatenate(SkyWatchWorkload.listSites(regionIndex).stream()
-                        .map(site -> traffic.generateDetections(site, tick))
-                        .toList()))
-                .toList();
-    }
-
-    private static void printFamilies(List<Run> runs) {
-        runs.stream()
-                .collect(Collectors.groupingBy(run -> run.query.family(), TreeMap::new, Collectors.toList()))
-                .forEach((family, members) -> printTotals(family.name().toLowerCase(Locale.ROOT), members));
-        printTotals("total", runs);
-    }
-
-    private static void printTotals(String name, List<Run> runs) {
+        double seconds = (double) (endTick - firstTick) / SkyWatchTraffic.TICKS_PER_SECOND;
         System.out.printf(
                 Locale.ROOT,
-                "%-18s %3d queries, %7.1f ms of CPU per second, %5d rows/s out%n",
+                "%-18s %10s %10s %12s %10s %14s%n",
+                title,
+                "scan ms/s",
+                "stage ms/s",
+                "scan rows/s",
+                "scan MB/s",
+                "result rows/s");
+        usages.forEach((family, usage) -> printTotals(family.name().toLowerCase(Locale.ROOT), List.of(usage), seconds));
+        printTotals("total", usages.values(), seconds);
+        System.out.printf(
+                Locale.ROOT,
+                "digest of the results: %016x%n%n",
+                runs.values().stream().mapToLong(QueryRun::getResultDigest).sum());
+    }
+
+    private Map<String, Batch> generateRows(int regionIndex, int firstTick) {
+        List<Batch> detections = new ArrayList<>();
+        List<Batch> notices = new ArrayList<>();
+        for (int tick = firstTick; tick < firstTick + stepTickCount; tick++) {
+            for (int site : SkyWatchWorkload.listSites(regionIndex)) {
+                detections.add(traffic.generateDetections(site, tick));
+            }
+            notices.add(traffic.generateNotices(tick));
+        }
+        return Map.of(
+                SkyWatchWorkload.DETECTIONS_TABLE,
+                Batch.concatenate(detections),
+                SkyWatchWorkload.NOTICES_TABLE,
+                Batch.concatenate(notices));
+    }
+
+    private static void printTotals(String name, Collection<FamilyUsage> usages, double seconds) {
+        ToDoubleFunction<ToLongFunction<FamilyUsage>> computeRate =
+                getCount -> (double) usages.stream().mapToLong(getCount).sum() / seconds;
+        System.out.printf(
+                Locale.ROOT,
+                "%-18s %10.1f %10.1f %12.0f %10.2f %14.0f%n",
                 name,
-                runs.size(),
-                runs.stream().mapToDouble(run -> (double) run.cpuNanos).sum() / SECONDS / Timestamps.MILLISECOND,
-                runs.stream().mapToLong(run -> run.outputRowCount).sum() / SECONDS);
+                computeRate.applyAsDouble(usage -> usage.scans().cpuNanos) / Timestamps.MILLISECOND,
+                computeRate.applyAsDouble(usage -> usage.stages().cpuNanos) / Timestamps.MILLISECOND,
+                computeRate.applyAsDouble(usage -> usage.scans().outputRowCount),
+                computeRate.applyAsDouble(usage -> usage.scans().outputByteCount) / 1e6,
+                computeRate.applyAsDouble(usage -> usage.stages().outputRowCount));
     }
 }
