@@ -45,13 +45,20 @@ public final class RowHash {
 
     /** Returns a digest of the rows and their result times. Digests of disjoint batches add up, in any order. */
     public static long computeDigest(Batch batch) {
-        return Arrays.stream(hashRows(batch)).sum();
+        long digest = 0;
+        for (long hash : hashRows(batch)) {
+            digest += hash;
+        }
+        return digest;
     }
 
     /** Hashes the result time and all columns of each row. */
     public static long[] hashRows(Batch batch) {
-        long[] hashes = Arrays.copyOf(batch.times(), batch.rowCount());
-        Arrays.setAll(hashes, row -> mix(hashes[row] + SEED));
+        long[] times = batch.times();
+        long[] hashes = new long[batch.rowCount()];
+        for (int row = 0; row < hashes.length; row++) {
+            hashes[row] = mix(times[row] + SEED);
+        }
         for (Column column : batch.columns()) {
             mixColumn(hashes, column, -0.0);
         }
@@ -65,29 +72,40 @@ public final class RowHash {
         return bits ^ (bits >>> 31);
     }
 
-    /** Adding a {@code zero} of 0.0 turns -0.0 into 0.0; adding -0.0 keeps the sign. */
+    /**
+     * Adding a {@code zero} of 0.0 turns -0.0 into 0.0; adding -0.0 keeps the sign. Each type has its own loop, because the
+     * quick compiler moves no test out of one.
+     */
     private static void mixColumn(long[] hashes, Column column, double zero) {
-        for (int row = 0; row < hashes.length; row++) {
-            long bits = column.isNull(row) ? NULL_BITS : getBits(column, row, zero);
-            hashes[row] = mix((hashes[row] + SEED) * SEED + bits);
-        }
-    }
-
-    private static long getBits(Column column, int row, double zero) {
+        boolean[] nulls = column.nulls();
         if (column instanceof Column.Doubles doubles) {
-            return Double.doubleToLongBits(doubles.values()[row] + zero);
+            double[] values = doubles.values();
+            for (int row = 0; row < hashes.length; row++) {
+                long bits = nulls != null && nulls[row] ? NULL_BITS : Double.doubleToLongBits(values[row] + zero);
+                hashes[row] = mix((hashes[row] + SEED) * SEED + bits);
+            }
+        } else if (column instanceof Column.Longs longs) {
+            long[] values = longs.values();
+            for (int row = 0; row < hashes.length; row++) {
+                long bits = nulls != null && nulls[row] ? NULL_BITS : values[row];
+                hashes[row] = mix((hashes[row] + SEED) * SEED + bits);
+            }
+        } else if (column instanceof Column.Ints ints) {
+            int[] values = ints.values();
+            for (int row = 0; row < hashes.length; row++) {
+                long bits = nulls != null && nulls[row] ? NULL_BITS : values[row];
+                hashes[row] = mix((hashes[row] + SEED) * SEED + bits);
+            }
+        } else if (column instanceof Column.Bytes bytes) {
+            int[] offsets = bytes.offsets();
+            byte[] data = bytes.data();
+            for (int row = 0; row < hashes.length; row++) {
+                long bits = nulls != null && nulls[row] ? NULL_BITS : SEED;
+                for (int index = offsets[row], end = offsets[row + 1]; index < end; index++) {
+                    bits = mix(bits + data[index] + SEED);
+                }
+                hashes[row] = mix((hashes[row] + SEED) * SEED + bits);
+            }
         }
-        if (column instanceof Column.Longs longs) {
-            return longs.values()[row];
-        }
-        if (column instanceof Column.Ints ints) {
-            return ints.values()[row];
-        }
-        Column.Bytes bytes = (Column.Bytes) column;
-        long hash = SEED;
-        for (int index = bytes.offsets()[row]; index < bytes.offsets()[row + 1]; index++) {
-            hash = mix(hash + bytes.data()[index] + SEED);
-        }
-        return hash;
     }
 }
