@@ -34,7 +34,7 @@ interface Accumulator {
                 boolean isMaximum = state.kind() == PartialAggregateLayout.StateKind.MAX;
                 yield type == PhysicalType.BYTES
                         ? new BytesExtremumAccumulator(isMaximum)
-                        : new NumericExtremumAccumulator(type, isMaximum);
+                        : new NumericExtremumAccumulator(type, isMaximum, state.cutoff());
             }
             case MOMENTS -> new VarianceAccumulator();
             case FIRST_VALUE -> new FirstValueAccumulator(state.order());

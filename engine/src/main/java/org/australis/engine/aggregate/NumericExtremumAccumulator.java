@@ -7,6 +7,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.schema.PhysicalType;
+import org.australis.engine.plan.AggregateCall;
 import org.australis.engine.state.OrderedBits;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,11 @@ final class NumericExtremumAccumulator implements Accumulator {
     /** The groups that had a value whose bits equal {@link #NO_VALUE}, which only a LONG can have. */
     private final BitSet groupsWithLowestValue = new BitSet(0);
 
-    NumericExtremumAccumulator(PhysicalType type, boolean isMaximum) {
+    /** See {@link AggregateCall#cutoff}. */
+    private final @Nullable Double cutoff;
+
+    NumericExtremumAccumulator(PhysicalType type, boolean isMaximum, @Nullable Double cutoff) {
+        this.cutoff = cutoff;
         this.type = type;
         this.inversion = isMaximum ? 0 : -1;
     }
@@ -40,7 +45,9 @@ final class NumericExtremumAccumulator implements Accumulator {
         int[] rows = input.rows();
         int[] groups = input.groups();
         boolean[] nulls = batch.getColumn(argument).nulls();
-        if (type == PhysicalType.DOUBLE && nulls == null) {
+        if (cutoff != null) {
+            addDoublesBeyond(cutoff, input, batch.getDoubles(argument), nulls);
+        } else if (type == PhysicalType.DOUBLE && nulls == null) {
             addDoubles(input, batch.getDoubles(argument));
         } else if (type == PhysicalType.DOUBLE) {
             double[] values = batch.getDoubles(argument);
@@ -103,6 +110,18 @@ final class NumericExtremumAccumulator implements Accumulator {
             long bits = OrderedBits.encodeDouble(values[rows[index]]) ^ mask;
             int group = groups[index];
             largest[group] = Math.max(largest[group], bits);
+        }
+    }
+
+    private void addDoublesBeyond(double bound, GroupedRows input, double[] values, boolean @Nullable [] nulls) {
+        int[] rows = input.rows();
+        double sign = inversion == 0 ? 1 : -1;
+        double signedBound = sign * bound;
+        for (int index = 0, count = input.count(); index < count; index++) {
+            double value = values[rows[index]];
+            if (!(sign * value < signedBound)) {
+                updateExtremum(input.groups()[index], OrderedBits.encodeDouble(value), nulls, rows[index]);
+            }
         }
     }
 

@@ -1,8 +1,10 @@
 package org.australis.engine.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An aggregate of one input column.
@@ -11,11 +13,27 @@ import org.australis.core.schema.Field;
  * @param argumentType the type of the original argument, also in the FINAL phase; BIGINT for COUNT(*)
  * @param order for ARG_MIN, ARG_MAX and ARRAY_AGG, the order of the rows, in which ties break by the argument. A row is
  *     ignored if its first term is NULL.
+ * @param cutoff null, or a finite value such that a MAX of doubles ignores those below it, and a MIN those above it
  */
 public record AggregateCall(
-        Kind kind, int argument, DataType argumentType, boolean distinct, Field result, List<SortKey> order) {
+        Kind kind,
+        int argument,
+        DataType argumentType,
+        boolean distinct,
+        Field result,
+        List<SortKey> order,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double cutoff) {
+    public AggregateCall(
+            Kind kind, int argument, DataType argumentType, boolean distinct, Field result, List<SortKey> order) {
+        this(kind, argument, argumentType, distinct, result, order, null);
+    }
+
     public AggregateCall(Kind kind, int argument, DataType argumentType, boolean distinct, Field result) {
         this(kind, argument, argumentType, distinct, result, List.of());
+    }
+
+    public AggregateCall withCutoff(double newCutoff) {
+        return new AggregateCall(kind, argument, argumentType, distinct, result, order, newCutoff);
     }
 
     /** The aggregate functions. */

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.PhysicalType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The columns in which a PARTIAL aggregation passes its state to the FINAL one. Calls on the same argument share
@@ -14,7 +15,7 @@ import org.australis.core.schema.PhysicalType;
  */
 public final class PartialAggregateLayout {
     /** The number of rows of a group. Every count, sum and average that is not DISTINCT shares it. */
-    public static final State ROW_COUNT = new State(StateKind.ROW_COUNT, -1, PhysicalType.LONG, List.of());
+    public static final State ROW_COUNT = new State(StateKind.ROW_COUNT, -1, PhysicalType.LONG, List.of(), null);
 
     private PartialAggregateLayout() {}
 
@@ -34,9 +35,14 @@ public final class PartialAggregateLayout {
     }
 
     /** One state over the input column {@code argument}. The other components are as in {@link AggregateCall}. */
-    public record State(StateKind kind, int argument, PhysicalType argumentType, List<SortKey> order) {
+    public record State(
+            StateKind kind,
+            int argument,
+            PhysicalType argumentType,
+            List<SortKey> order,
+            @Nullable Double cutoff) {
         public static State of(StateKind kind, AggregateCall call) {
-            return new State(kind, call.argument(), call.argumentType().physicalType(), call.order());
+            return new State(kind, call.argument(), call.argumentType().physicalType(), call.order(), call.cutoff());
         }
 
         public List<Field> listFields() {

@@ -189,7 +189,10 @@ final class OperatorFormatter {
     }
 
     private void addCalls(List<AggregateCall> calls) {
-        addList("aggregates", calls, call -> call.result().name());
+        addList(
+                "aggregates",
+                calls,
+                call -> call.result().name() + (call.cutoff() == null ? "" : " cutoff " + call.cutoff()));
     }
 
     private void addCondition(String name, @Nullable Expression condition, Schema input) {

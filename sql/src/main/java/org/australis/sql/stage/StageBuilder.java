@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.Placement;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
@@ -14,6 +15,7 @@ import org.australis.engine.plan.QueryPlan;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.statement.PlannerOptions;
 import org.australis.sql.time.TimeAnalysis;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one stage from its last operator downward. Row-wise operators run in the step that produces their input, so
@@ -42,20 +44,29 @@ final class StageBuilder {
     }
 
     QueryPlan.Stage buildStage(PlanNode node, List<Integer> outputKeys) {
-        Subtree subtree = includeLastOperators(node);
+        Subtree subtree = includeLastOperators(node, null);
         int partitionCount = isPartitioned ? options.parallelism() : 1;
         return new QueryPlan.Stage(List.copyOf(ports), subtree.root(), partitionCount, subtree.lookback(), outputKeys);
     }
 
-    /** The last operator that is not row-wise determines the stage's partitioning. */
-    private Subtree includeLastOperators(PlanNode node) {
+    /**
+     * The last operator that is not row-wise determines the stage's partitioning.
+     *
+     * @param outputPredicate what the only consumer of {@code node} requires of its rows, or null
+     */
+    private Subtree includeLastOperators(PlanNode node, @Nullable Expression outputPredicate) {
         if (PlanNodes.isRowWise(node)) {
+            Expression predicate = node instanceof PlanNode.Calc calc ? calc.predicate() : null;
             return stackOperator(
-                    node, List.of(includeLastOperators(node.inputs().getFirst())));
+                    node, List.of(includeLastOperators(node.inputs().getFirst(), predicate)));
         }
         List<Integer> keys = choosePartitionKeys(node);
         isPartitioned = !keys.isEmpty();
-        return includeOperator(node, keys);
+        return outputPredicate != null
+                        && node instanceof PlanNode.WindowAggregate aggregate
+                        && forks.findRejoin(node) == null
+                ? includeOperator(ExtremumCutoffs.applyPredicate(aggregate, outputPredicate), keys)
+                : includeOperator(node, keys);
     }
 
     private List<Integer> choosePartitionKeys(PlanNode node) {
