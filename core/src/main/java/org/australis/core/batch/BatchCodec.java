@@ -27,15 +27,18 @@ public final class BatchCodec {
     /** Is added to the ordinal of a compact column's type. */
     private static final int COMPACT_FLAG = 0x40;
 
+    /** Fewer rows save no more bytes than the headers of their blocks take. */
+    private static final int MIN_COMPACT_ROW_COUNT = 16;
+
     private BatchCodec() {}
 
     public static byte[] encode(Batch batch) {
         return encodeBatch(batch, false);
     }
 
-    /** Encodes a batch with compact columns, which the first release cannot read. */
+    /** Encodes a batch with compact columns, unless it is small. The first release cannot read those. */
     public static byte[] encodeCompactly(Batch batch) {
-        return encodeBatch(batch, true);
+        return encodeBatch(batch, batch.rowCount() >= MIN_COMPACT_ROW_COUNT);
     }
 
     private static byte[] encodeBatch(Batch batch, boolean isCompact) {

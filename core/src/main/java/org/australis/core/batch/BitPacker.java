@@ -9,7 +9,8 @@ import org.australis.core.wire.WireWriter;
 
 /**
  * Writes and reads blocks of 64-bit integers. A block is its minimum as a zigzag varint relative to that of the previous
- * block, a width from 0 to 64, and each value's offset from the minimum in that many bits, least significant first.
+ * block, and a width from 0 to 64. Unless that is 0, a shift follows: the count of low bits in which all values agree, as
+ * whole-numbered doubles do. Then each value's shifted offset from the minimum takes the width, least significant bit first.
  */
 final class BitPacker {
     static final int BLOCK_LENGTH = 128;
@@ -36,16 +37,21 @@ final class BitPacker {
         int end = first + length;
         long minimum = source[first];
         long maximum = minimum;
+        long firstValue = minimum;
+        long varyingBits = 0;
         for (int index = first + 1; index < end; index++) {
             long value = source[index];
             minimum = value < minimum ? value : minimum;
             maximum = value > maximum ? value : maximum;
+            varyingBits |= value ^ firstValue;
         }
-        int width = Long.SIZE - Long.numberOfLeadingZeros(maximum - minimum);
+        int shift = Long.numberOfTrailingZeros(varyingBits);
+        int width = Long.SIZE - Long.numberOfLeadingZeros((maximum - minimum) >>> shift);
         writer.writeSignedVarLong(minimum - previousMinimum);
         writer.writeByte(width);
         if (width > 0) {
-            packOffsets(source, first, end, minimum, width);
+            writer.writeByte(shift);
+            packOffsets(source, first, end, minimum, width, shift);
             wordView.put(0, words, 0, Math.ceilDiv(length * width, Long.SIZE));
             writer.writeRaw(bytes, 0, Math.ceilDiv(length * width, Byte.SIZE));
         }
@@ -59,25 +65,30 @@ final class BitPacker {
         if (width == 0) {
             Arrays.fill(target, first, first + length, minimum);
         } else {
+            int shift = reader.readCount(Long.SIZE - 1);
             reader.readInto(bytes, Math.ceilDiv(length * width, Byte.SIZE));
             wordView.get(0, words, 0, Math.ceilDiv(length * width, Long.SIZE));
-            unpackOffsets(target, first, first + length, minimum, width);
+            unpackOffsets(target, first, first + length, minimum, width, shift);
         }
         return minimum;
     }
 
     static void skipBlock(WireReader reader, int length) {
         reader.readSignedVarLong();
-        reader.readSlice(Math.ceilDiv(length * reader.readCount(Long.SIZE), Byte.SIZE));
+        int width = reader.readCount(Long.SIZE);
+        if (width > 0) {
+            reader.readCount(Long.SIZE - 1);
+            reader.readSlice(Math.ceilDiv(length * width, Byte.SIZE));
+        }
     }
 
-    private void packOffsets(long[] source, int first, int end, long minimum, int width) {
+    private void packOffsets(long[] source, int first, int end, long minimum, int width, int shift) {
         long[] target = words;
         int wordCount = 0;
         int bitCount = 0;
         long word = 0;
         for (int index = first; index < end; index++) {
-            long offset = source[index] - minimum;
+            long offset = (source[index] - minimum) >>> shift;
             word |= offset << bitCount;
             bitCount += width;
             if (bitCount >= Long.SIZE) {
@@ -90,12 +101,13 @@ final class BitPacker {
         target[wordCount] = word;
     }
 
-    private void unpackOffsets(long[] target, int first, int end, long minimum, int width) {
+    private void unpackOffsets(long[] target, int first, int end, long minimum, int width, int shift) {
         long[] source = words;
         long mask = -1L >>> -width;
         for (int index = first, position = 0; index < end; index++, position += width) {
             int word = position >>> 6;
-            target[index] = minimum + ((source[word] >>> position | source[word + 1] << 1 << ~position) & mask);
+            long offset = (source[word] >>> position | source[word + 1] << 1 << ~position) & mask;
+            target[index] = minimum + (offset << shift);
         }
     }
 }

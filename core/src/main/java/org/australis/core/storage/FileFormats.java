@@ -20,9 +20,10 @@ public final class FileFormats {
 
     public static final FileFormat REPLICA_CHECKPOINT = new FileFormat("ACKP", 2);
 
-    public static final FileFormat OUTPUT_LOG = new FileFormat("ASEG", 1);
+    /** A segment of version 2 can have compact columns, as can one of {@link #OVERLAY_SPILL}. */
+    public static final FileFormat OUTPUT_LOG = new FileFormat("ASEG", 2, 1);
 
-    public static final FileFormat OVERLAY_SPILL = new FileFormat("AOVL", 1);
+    public static final FileFormat OVERLAY_SPILL = new FileFormat("AOVL", 2, 1);
 
     public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 1);
 

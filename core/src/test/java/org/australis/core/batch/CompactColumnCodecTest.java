@@ -27,7 +27,7 @@ class CompactColumnCodecTest {
     void decodesTheSameBitsAtEveryWidth(double nullShare) {
         SplittableRandom random = new SplittableRandom(1);
         for (int bitCount = 0; bitCount <= Long.SIZE; bitCount++) {
-            for (int rowCount : new int[] {1, 2, 127, 128, 129, random.nextInt(1, 700)}) {
+            for (int rowCount : new int[] {1, 16, 127, 128, 129, random.nextInt(1, 700)}) {
                 Batch batch = drawBatch(random, rowCount, bitCount, nullShare);
                 byte[] bytes = BatchCodec.encodeCompactly(batch);
                 WireReader reader = new WireReader(bytes);
@@ -76,8 +76,9 @@ class CompactColumnCodecTest {
     private static Batch drawBatch(SplittableRandom random, int rowCount, int bitCount, double nullShare) {
         BatchBuilder builder = new BatchBuilder(SCHEMA, 1);
         long base = random.nextLong();
+        int shift = random.nextBoolean() ? 0 : random.nextInt(Long.SIZE);
         for (int row = 0; row < rowCount; row++) {
-            long bits = base + (bitCount == 0 ? 0 : random.nextLong() >>> -bitCount);
+            long bits = base + (bitCount == 0 ? 0 : random.nextLong() >>> -bitCount << shift);
             for (int index = 0; index < SCHEMA.size(); index++) {
                 ColumnBuilder column = builder.getColumn(index);
                 if (random.nextDouble() < nullShare) {

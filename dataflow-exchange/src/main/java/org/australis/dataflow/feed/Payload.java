@@ -42,7 +42,7 @@ final class Payload {
             minTime = Math.min(minTime, rows.times()[row]);
             maxTime = Math.max(maxTime, rows.times()[row]);
         }
-        return new Payload(rows.rowCount(), minTime, maxTime, BatchCodec.encode(rows));
+        return new Payload(rows.rowCount(), minTime, maxTime, BatchCodec.encodeCompactly(rows));
     }
 
     static Payload read(WireReader reader) {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
+import org.australis.core.batch.RowHash;
 import org.australis.core.io.Storage;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
@@ -22,7 +23,8 @@ import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
 
 class FeedTest {
-    private static final Schema SCHEMA = Schema.of(new Field("value", DataType.DOUBLE));
+    private static final Schema SCHEMA =
+            Schema.of(new Field("value", DataType.DOUBLE), new Field("padding", DataType.BIGINT));
 
     private final SimulatedWorld world = new SimulatedWorld(1);
     private final SimulatedProcess process = world.addProcess("node", "r01");
@@ -43,6 +45,8 @@ class FeedTest {
         BatchBuilder builder = new BatchBuilder(SCHEMA, 1);
         for (long row = from * 100; row < to * 100; row++) {
             builder.getColumn(0).appendDouble(absentSiteCount);
+            // No encoding makes these 8 bytes smaller.
+            builder.getColumn(1).appendLong(RowHash.mix(row));
             builder.endRow(row / 100);
         }
         return Segment.create(
