@@ -10,11 +10,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ExtremumCutoffTest {
-    private static final String SELECT =
-            "SELECT window_end, k, site, MIN(x), MAX(x), COUNT(*) FROM %s GROUP BY window_start, window_end, k, site HAVING %s";
-    private static final String WINDOWS =
-            "TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' SECOND))";
-
     /** The values of x are the multiples of 0.25 from -2 to 9.75, and NULL. */
     @ParameterizedTest
     @CsvSource(delimiterString = "==>", textBlock = """
@@ -28,7 +23,11 @@ class ExtremumCutoffTest {
             MAX(x) > MIN(x) ==> MIN(x), MAX(x), COUNT(*)
             """)
     void scanIgnoresOnlyValuesThatCannotPass(String condition, String expectedCalls) throws SQLException {
-        String select = SELECT.formatted(WINDOWS, condition);
+        String select = """
+                SELECT window_end, k, site, MIN(x), MAX(x), COUNT(*)
+                FROM TABLE(HOP(TABLE a, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '2' SECOND))
+                GROUP BY window_start, window_end, k, site
+                HAVING\s""" + condition;
 
         List<String> scanLines = PlanDescriber.describeScan(TestTables.planQuery(select, Placement.FUSED, 1), 0);
 
