@@ -23,6 +23,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [damaged-blocks](damaged-blocks.md) | Repairing one block of a record |
 | [delay-budget](delay-budget.md) | The delay budget |
 | [delay-policy](delay-policy.md) | After the first timeout: process at once, or delay every bucket |
+| [deployed-benchmark](deployed-benchmark.md) | Sky Watch against a deployed cluster |
 | [differential-testing](differential-testing.md) | Comparing random queries with DuckDB |
 | [event-loop](event-loop.md) | The event loop |
 | [exact-sums](exact-sums.md) | Exact sums |

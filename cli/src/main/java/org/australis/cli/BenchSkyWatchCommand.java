@@ -11,25 +11,36 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
+import org.australis.engine.plan.PlanNode.WindowAggregate.Phase;
+import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.SkyWatchBenchmark;
+import org.australis.lab.skywatch.deployed.DeployedBenchmark;
+import org.australis.lab.skywatch.deployed.FaultTimes;
 import org.australis.lab.skywatch.report.BenchmarkReport;
-import org.australis.lab.skywatch.report.RunVerifier;
+import org.australis.lab.skywatch.report.ReportBuilder;
+import org.australis.lab.skywatch.run.QueryPart;
+import org.australis.lab.skywatch.run.RegionLoad;
 import org.australis.lab.skywatch.run.RunListener;
 import org.australis.lab.skywatch.run.RunOptions;
 import org.australis.lab.skywatch.run.Scenario;
+import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanProfile;
+import org.australis.runtime.ClusterDirectory;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** {@code australis bench skywatch}. */
 @Command(
         name = "skywatch",
         description = "Run the Sky Watch benchmark on a local cluster. It exits with 1 if a promise is broken.",
+        footer = "%nFor a deployed cluster, run these steps, each after the same options. See docs/benchmark.md.",
         sortOptions = false)
 final class BenchSkyWatchCommand implements Callable<Integer> {
     @Spec
@@ -120,19 +131,157 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
     @Option(names = "--keep", description = "Keep the nodes' data after the run.")
     boolean keepData;
 
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIRECTORY",
+            description = "The cluster.yaml, ca.crt and admin.token of a deployed cluster. It needs a step.")
+    @Nullable
+    Path clusterPath;
+
+    @Option(
+            names = "--start",
+            paramLabel = "SECONDS",
+            description = "With --cluster: the start of the load, in seconds since 1970, as from 'date +%%s'.")
+    @Nullable
+    Long startSeconds;
+
+    @Option(
+            names = "--final-load",
+            paramLabel = "DURATION",
+            converter = Converters.SecondsConverter.class,
+            description = "With --cluster: the load after the scheduled end of the fault. Default: 60s.")
+    Duration finalLoad = Duration.ofSeconds(60);
+
     @Override
     public Integer call() throws IOException, SQLException {
-        RunOptions options = createRunOptions();
-        if (reportFile != null) {
-            Files.createDirectories(reportFile.toAbsolutePath().getParent());
-        }
+        refuseOptions(
+                "needs one of the steps setup, load, verify, oracle and report",
+                "--cluster",
+                "--start",
+                "--final-load");
+        RunOptions options = createRunOptions(workload.regionCount, nodesPerRegion);
+        createReportDirectory();
         Path directory = outputDirectory != null
                 ? Files.createDirectories(outputDirectory)
                 : Files.createTempDirectory("australis-skywatch-");
-        ProgressPrinter progress = new ProgressPrinter(spec.commandLine().getErr());
-        progress.onProgress("the logs, the report and " + RunVerifier.TIMELINE_FILE_NAME + " go to " + directory);
-        BenchmarkReport report =
-                new SkyWatchBenchmark(options, directory, keepData, unmeasuredDuration).runBenchmark(progress);
+        RunListener progress = createProgressPrinter();
+        progress.onProgress("the logs, the report and " + ReportBuilder.TIMELINE_FILE_NAME + " go to " + directory);
+        return printReport(
+                new SkyWatchBenchmark(options, directory, keepData, unmeasuredDuration).runBenchmark(progress),
+                directory);
+    }
+
+    @Command(name = "setup", description = "Once: create the tables, streams and queries in an empty cluster.")
+    void createWorkload() {
+        RunOptions options = createDeployedOptions();
+        DeployedBenchmark.requireSupportedScenario(options.scenario());
+        RunListener progress = createProgressPrinter();
+        RegionLoad.createWorkload(getCluster(), options, progress);
+        progress.onProgress("created " + options.queries().size() + " queries");
+    }
+
+    @Command(name = "load", description = "In each region: run its sources and subscribers, and save their records.")
+    void applyLoad(
+            @Option(names = "--region", paramLabel = "REGION", required = true, description = "Such as r01.")
+                    String region,
+            @Mixin PartOption partOption)
+            throws IOException, InterruptedException {
+        createDeployedBenchmark()
+                .applyLoad(getCluster(), LocalClusterOptions.parseRegionIndex(region), partOption.part);
+    }
+
+    @Command(
+            name = "verify",
+            description = "On the host of each load: check its records, and write a file for the report.")
+    void verifyRecords(
+            @Option(names = "--region", paramLabel = "REGION", required = true, description = "As for load.")
+                    String region,
+            @Mixin PartOption partOption,
+            @Option(
+                            names = "--fault-times",
+                            paramLabel = "A,B,C,D",
+                            converter = Converters.FaultTimesConverter.class,
+                            description =
+                                    "The fault took effect between A and B, and ended between C and D, in seconds since 1970.")
+                    @Nullable
+                    FaultTimes faultTimes)
+            throws IOException {
+        createDeployedBenchmark()
+                .verifyRecords(
+                        LocalClusterOptions.parseRegionIndex(region), partOption.part, faultTimes, unmeasuredDuration);
+    }
+
+    @Command(
+            name = "oracle",
+            description = "On any idle hosts: compare the queries with DuckDB, and write a file for the report.")
+    void compareWithOracle(@Mixin PartOption partOption) throws IOException, SQLException {
+        createDeployedBenchmark().compareWithOracle(partOption.part);
+    }
+
+    @Command(name = "report", description = "Once: merge the files of verify and oracle that are under --output-dir.")
+    int mergeParts() throws IOException {
+        createReportDirectory();
+        return printReport(createDeployedBenchmark().buildReport(), requireOption("--output-dir", outputDirectory));
+    }
+
+    private DeployedBenchmark createDeployedBenchmark() throws IOException {
+        return new DeployedBenchmark(
+                createDeployedOptions(),
+                requireOption("--start", startSeconds),
+                finalLoad,
+                Files.createDirectories(requireOption("--output-dir", outputDirectory)),
+                createProgressPrinter());
+    }
+
+    private ClusterDirectory getCluster() {
+        return new ClusterDirectory(requireOption("--cluster", clusterPath));
+    }
+
+    private RunOptions createDeployedOptions() {
+        refuseOptions(
+                "applies only to a local cluster",
+                "--regions",
+                "--nodes-per-region",
+                "--heap",
+                "--jvm-option",
+                "--tls",
+                "--restart-nodes",
+                "--keep");
+        ClusterConfig config = getCluster().readConfig();
+        List<String> regions = config.listRegions();
+        if (regions.stream().anyMatch(region -> LocalClusterOptions.parseRegionIndex(region) >= regions.size())) {
+            throw AustralisException.invalid("the regions " + regions + " are not numbered consecutively from r01");
+        }
+        return createRunOptions(regions.size(), config.nodes().size() / regions.size());
+    }
+
+    private void refuseOptions(String reason, String... names) {
+        for (String name : names) {
+            if (spec.commandLine().getParseResult().hasMatchedOption(name)) {
+                throw new ParameterException(spec.commandLine(), name + " " + reason);
+            }
+        }
+    }
+
+    private <T> T requireOption(String name, @Nullable T value) {
+        if (value == null) {
+            throw new ParameterException(spec.commandLine(), "this step needs " + name + " before its name");
+        }
+        return value;
+    }
+
+    private RunListener createProgressPrinter() {
+        return new ProgressPrinter(spec.commandLine().getErr());
+    }
+
+    private void createReportDirectory() throws IOException {
+        if (reportFile != null) {
+            Files.createDirectories(reportFile.toAbsolutePath().getParent());
+        }
+    }
+
+    /** Returns the exit code. */
+    private int printReport(BenchmarkReport report, Path directory) throws IOException {
         spec.commandLine().getOut().print(report.formatText());
         report.writeJson(directory.resolve("report.json"));
         if (reportFile != null) {
@@ -141,7 +290,7 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
         return report.hasPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    private RunOptions createRunOptions() {
+    private RunOptions createRunOptions(int regionCount, int regionNodeCount) {
         if (unmeasuredDuration.compareTo(ramp.plus(warmup)) > 0) {
             throw AustralisException.invalid(
                     "--measure-after is longer than --ramp and --warmup, so it would hide the fault");
@@ -151,14 +300,25 @@ final class BenchSkyWatchCommand implements Callable<Integer> {
                 scenario,
                 workload.seed,
                 workload.rate,
-                processOptions.createClusterOptions(workload.regionCount, nodesPerRegion, WanProfile.RING),
-                workload.listQueries(),
+                processOptions.createClusterOptions(regionCount, regionNodeCount, WanProfile.RING),
+                SkyWatchWorkload.listQueries(regionCount, workload.queryPattern),
                 ramp,
                 warmup,
                 faultDuration != null ? faultDuration : scenario.getDefaultFaultDuration(),
                 restartNodes,
                 recoveryTimeout,
                 retention);
+    }
+
+    /** The option that divides a step among hosts, as a mixin. */
+    static final class PartOption {
+        @Option(
+                names = "--part",
+                paramLabel = "I/N",
+                converter = Converters.QueryPartConverter.class,
+                description =
+                        "Only every N-th query, from the I-th on. Of a region's loads, part 1 has the sources. Default: 1/1.")
+        QueryPart part = QueryPart.ALL;
     }
 
     /** Prefixes each line with the seconds since the start of the command or, once it has begun, of the load. */

@@ -1,12 +1,17 @@
 package org.australis.cli;
 
+import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Durations;
+import org.australis.lab.skywatch.deployed.FaultTimes;
+import org.australis.lab.skywatch.run.QueryPart;
 import org.australis.lab.wan.LinkConditions;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -74,6 +79,42 @@ final class Converters {
             Matcher matcher = matchText(FORMAT, text, "a size such as 256m or 1g");
             return (int)
                     (Double.parseDouble(matcher.group(1)) * (matcher.group(2).equalsIgnoreCase("g") ? 1024 : 1));
+        }
+    }
+
+    /** A part of the queries, as {@code 3/48}. */
+    static final class QueryPartConverter implements ITypeConverter<QueryPart> {
+        private static final Pattern FORMAT = Pattern.compile("([0-9]{1,6})/([0-9]{1,6})");
+
+        @Override
+        public QueryPart convert(String text) {
+            Matcher matcher = matchText(FORMAT, text, "a part such as 3/48");
+            try {
+                return new QueryPart(Integer.parseInt(matcher.group(1)), Integer.parseInt(matcher.group(2)));
+            } catch (AustralisException exception) {
+                throw new TypeConversionException(exception.getMessage());
+            }
+        }
+    }
+
+    /** Four times in seconds since the epoch, separated by commas. */
+    static final class FaultTimesConverter implements ITypeConverter<FaultTimes> {
+        private static final Pattern FORMAT =
+                Pattern.compile(String.join(", *", Collections.nCopies(4, "([0-9]{1,10}(?:\\.[0-9]+)?)")));
+
+        @Override
+        public FaultTimes convert(String text) {
+            Matcher matcher = matchText(FORMAT, text, "four times in seconds since 1970, separated by commas");
+            long[] times = IntStream.rangeClosed(1, 4)
+                    .mapToLong(group -> new BigDecimal(matcher.group(group))
+                            .movePointRight(9)
+                            .longValue())
+                    .toArray();
+            try {
+                return new FaultTimes(times[0], times[1], times[2], times[3]);
+            } catch (AustralisException exception) {
+                throw new TypeConversionException(exception.getMessage());
+            }
         }
     }
 

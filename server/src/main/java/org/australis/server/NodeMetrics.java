@@ -1,5 +1,7 @@
 package org.australis.server;
 
+import com.sun.management.GarbageCollectorMXBean;
+import com.sun.management.GcInfo;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -9,11 +11,17 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -45,6 +53,23 @@ final class NodeMetrics {
         return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 
+    /** Returns 0 before the first collection. */
+    private static long readHeapAfterGcBytes() {
+        Set<String> heapPoolNames = ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP)
+                .map(MemoryPoolMXBean::getName)
+                .collect(Collectors.toSet());
+        return ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
+                .map(GarbageCollectorMXBean::getLastGcInfo)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(GcInfo::getEndTime))
+                .stream()
+                .flatMap(collection -> collection.getMemoryUsageAfterGc().entrySet().stream())
+                .filter(pool -> heapPoolNames.contains(pool.getKey()))
+                .mapToLong(pool -> pool.getValue().getUsed())
+                .sum();
+    }
+
     /** Returns the Prometheus text format. */
     byte[] formatMetrics() {
         List<MetricSnapshot> metrics = new ArrayList<>(collectProcessMetrics());
@@ -74,6 +99,10 @@ final class NodeMetrics {
         return List.of(
                 createCounter("process_cpu_seconds", "CPU time of the process.", toSeconds(cpuTime.toNanos())),
                 createGauge("australis_heap_used_bytes", "Heap in use, including garbage.", getHeapUsedBytes()),
+                createGauge(
+                        "australis_heap_after_gc_bytes",
+                        "Heap in use after the last collection.",
+                        readHeapAfterGcBytes()),
                 createGauge(
                         "australis_heap_max_bytes",
                         "Heap limit.",
@@ -118,7 +147,9 @@ final class NodeMetrics {
                         "class",
                         List.of(TrafficClass.values()),
                         trafficClass -> links.unacknowledgedBytes().getOrDefault(trafficClass, 0L)),
-                createGauge("australis_relayed_links", "Links that pass through a relay.", links.relayedLinkCount()));
+                createGauge("australis_relayed_links", "Links that pass through a relay.", links.relayedLinkCount()),
+                createCounter("australis_wan_sent_bytes", "Frames sent to nodes of other regions.", (double)
+                        links.wanSentBytes()));
     }
 
     private static <T extends Enum<T>> MetricSnapshot createEnumGauge(

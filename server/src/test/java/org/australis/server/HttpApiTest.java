@@ -191,7 +191,9 @@ class HttpApiTest {
                 .contains(
                         "australis_event_loop_queue_length{queue=\"computation\"}",
                         "australis_link_unacknowledged_bytes{class=\"live\"}",
-                        "australis_relayed_links 0");
+                        "australis_relayed_links 0",
+                        "australis_wan_sent_bytes_total",
+                        "australis_heap_after_gc_bytes");
     }
 
     @ParameterizedTest

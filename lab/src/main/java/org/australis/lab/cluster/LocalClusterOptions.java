@@ -71,6 +71,14 @@ public record LocalClusterOptions(
         return String.format(Locale.ROOT, "r%02d", regionIndex + 1);
     }
 
+    /** The inverse of {@link #formatRegionName}. */
+    public static int parseRegionIndex(String regionName) {
+        if (!regionName.matches("r(0[1-9]|[1-9][0-9]{1,3})")) {
+            throw AustralisException.invalid("the region name '" + regionName + "' is not one of r01, r02, ...");
+        }
+        return Integer.parseInt(regionName.substring(1)) - 1;
+    }
+
     private static String formatNodeName(int regionIndex, int nodeIndex) {
         return String.format(Locale.ROOT, "%s-n%02d", formatRegionName(regionIndex), nodeIndex + 1);
     }

@@ -5,9 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.australis.core.AustralisException;
 import org.australis.lab.cluster.LocalCluster;
+import org.australis.lab.skywatch.check.SubscriptionHistory;
 import org.australis.lab.skywatch.report.BenchmarkReport;
 import org.australis.lab.skywatch.report.RunVerifier;
 import org.australis.lab.skywatch.run.BenchmarkRun;
@@ -41,14 +43,17 @@ public record SkyWatchBenchmark(
         Thread shutdownHook = new Thread(() -> stopCluster(cluster), "stop-benchmark");
         Runtime.getRuntime().addShutdownHook(shutdownHook);
         RunRecord run;
+        List<SubscriptionHistory> subscriptions;
         try {
-            run = new BenchmarkRun(cluster, options, listener, outputDirectory).executeRun();
+            BenchmarkRun benchmarkRun = new BenchmarkRun(cluster, options, listener, outputDirectory);
+            run = benchmarkRun.executeRun();
+            subscriptions = benchmarkRun.listSubscriptions();
         } finally {
             stopCluster(cluster);
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
         }
         listener.onPhase(RunListener.Phase.VERIFYING);
-        return new RunVerifier(run, unmeasuredDuration, outputDirectory, listener::onProgress).verifyRun();
+        return new RunVerifier(run, subscriptions, unmeasuredDuration).verifyRun(outputDirectory, listener::onProgress);
     }
 
     private synchronized void stopCluster(LocalCluster cluster) {

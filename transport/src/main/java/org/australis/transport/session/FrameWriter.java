@@ -22,6 +22,7 @@ final class FrameWriter {
     private final SessionMessenger messenger;
     private final PeerClock peerClock;
     private final int maxBodyBytes;
+    private final boolean crossesRegions;
     private final Supplier<Path> activePath;
     private final ArrayDeque<byte[]> unacknowledgedFrames = new ArrayDeque<>();
     private WireWriter body = new WireWriter();
@@ -32,7 +33,13 @@ final class FrameWriter {
     private long lastSendTime;
     private long lastHeaderTime = Long.MIN_VALUE;
 
-    FrameWriter(SessionMessenger messenger, PeerClock peerClock, TrafficClass trafficClass, Supplier<Path> activePath) {
+    FrameWriter(
+            SessionMessenger messenger,
+            PeerClock peerClock,
+            TrafficClass trafficClass,
+            boolean crossesRegions,
+            Supplier<Path> activePath) {
+        this.crossesRegions = crossesRegions;
         this.messenger = messenger;
         this.peerClock = peerClock;
         this.activePath = activePath;
@@ -166,6 +173,7 @@ final class FrameWriter {
                 .putInt((int) receivedCount)
                 .putInt((int) sequence);
         if (!path.isClosed) {
+            messenger.addWanSentBytes(crossesRegions ? frame.length : 0);
             path.connection.send(frame);
         }
     }

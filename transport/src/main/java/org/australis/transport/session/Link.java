@@ -73,7 +73,8 @@ final class Link {
         timeouts = messenger.getTimeouts();
         observerClock = messenger.getObserverClock();
         peer = messenger.getOrCreatePeer(peerName);
-        writer = new FrameWriter(messenger, peerClock, trafficClass, this::getActivePath);
+        writer = new FrameWriter(
+                messenger, peerClock, trafficClass, messenger.isNodeOfOtherRegion(peerName), this::getActivePath);
         paths = new PathSelector(messenger, peerClock, writer, createPath(connection, kind));
         lastReceiveNanos = observerClock.getEventNanos();
     }

@@ -27,6 +27,7 @@ public final class SessionMessenger implements Messenger {
     private record DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex) {}
 
     private final String name;
+    private final String region;
     private final ClusterConfig config;
     private final RelaySelector relaySelector;
     private final RelayPool relayPool;
@@ -44,6 +45,7 @@ public final class SessionMessenger implements Messenger {
     private @Nullable WireWriter spareBuffer;
     private Scheduler.@Nullable Timer tickTimer;
     private int ticksPerRun;
+    private long wanSentBytes;
     private Handshake.PeerKind peerKind = Handshake.PeerKind.CLIENT;
 
     /** See {@code Endpoints.create} for the parameters. */
@@ -56,6 +58,7 @@ public final class SessionMessenger implements Messenger {
             Authenticator authenticator,
             Consumer<Throwable> failureListener) {
         this.name = name;
+        this.region = region;
         this.environment = environment;
         this.token = token;
         this.authenticator = authenticator;
@@ -115,7 +118,16 @@ public final class SessionMessenger implements Messenger {
         Map<TrafficClass, Long> unacknowledgedBytes = new EnumMap<>(TrafficClass.class);
         List<Link> links = listLinks();
         links.forEach(link -> unacknowledgedBytes.merge(link.getTrafficClass(), link.getBytesInFlight(), Long::sum));
-        return new LinkStatistics((int) links.stream().filter(Link::isRelayed).count(), unacknowledgedBytes);
+        return new LinkStatistics(
+                (int) links.stream().filter(Link::isRelayed).count(), unacknowledgedBytes, wanSentBytes);
+    }
+
+    boolean isNodeOfOtherRegion(String peerName) {
+        return config.hasNode(peerName) && !config.getNode(peerName).region().equals(region);
+    }
+
+    void addWanSentBytes(int byteCount) {
+        wanSentBytes += byteCount;
     }
 
     LinkTimeouts getTimeouts() {

@@ -63,7 +63,8 @@ public final class SubscriptionHistory implements QueryListener {
         observer.accept(this, event);
     }
 
-    private synchronized void recordEvent(QueryEvent event, long now) {
+    /** Records an event that was received at {@code now}. */
+    public synchronized void recordEvent(QueryEvent event, long now) {
         boolean current = false;
         if (event instanceof QueryEvent.Stable stable) {
             stableFrontier = stable.to();
@@ -90,6 +91,10 @@ public final class SubscriptionHistory implements QueryListener {
 
     /** Returns a name such as {@code beam_health_03@r07}. */
     public String formatName() {
+        return formatName(query, regionIndex);
+    }
+
+    public static String formatName(SkyWatchQuery query, int regionIndex) {
         return query.name() + "@" + LocalClusterOptions.formatRegionName(regionIndex);
     }
 

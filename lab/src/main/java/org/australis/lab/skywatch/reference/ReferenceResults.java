@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineOptions;
@@ -65,7 +67,7 @@ public final class ReferenceResults {
                 .stream()
                 .flatMap(List::stream)
                 .toList();
-        for (long firstTick = 0; firstTick < input.tickCount(); firstTick += TICKS_PER_STEP) {
+        for (long firstTick = 0; firstTick < input.tickCount() && !executions.isEmpty(); firstTick += TICKS_PER_STEP) {
             long endTick = Math.min(input.tickCount(), firstTick + TICKS_PER_STEP);
             List<Segment> segments = LongStream.range(firstTick, endTick)
                     .parallel()
@@ -123,5 +125,14 @@ public final class ReferenceResults {
     /** The view must be one of those that were computed. */
     public QueryResult getResult(SkyWatchQuery query, InputView view) {
         return Objects.requireNonNull(results.get(new Key(query.name(), view)));
+    }
+
+    /** Returns a digest of each query's result over the complete input. */
+    public Map<String, Long> computeDigests() {
+        return results.entrySet().stream()
+                .filter(entry -> entry.getKey().view().equals(InputView.COMPLETE))
+                .collect(Collectors.toMap(
+                        entry -> entry.getKey().queryName(),
+                        entry -> RowHash.computeDigest(entry.getValue().rows())));
     }
 }

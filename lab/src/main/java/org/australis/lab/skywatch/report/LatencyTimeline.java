@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.report;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -8,30 +9,36 @@ import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 
 /** Latencies and violations by the second in which their rows were due. It is not thread-safe. */
-final class LatencyTimeline {
+record LatencyTimeline(long startTime, List<Second> seconds) {
     /** The rows of one second. The histogram is in microseconds. */
+    @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
     static final class Second {
         final Histogram alertLatency = new Histogram(2);
         long maxStableLatencyNanos;
         long violationCount;
     }
 
-    private final long startTime;
-    private final List<Second> seconds;
+    static LatencyTimeline createEmpty(long startTime, long endTime) {
+        return new LatencyTimeline(
+                startTime,
+                Stream.generate(Second::new)
+                        .limit((endTime - startTime) / Timestamps.SECOND + 1)
+                        .toList());
+    }
 
-    LatencyTimeline(long startTime, long endTime) {
-        this.startTime = startTime;
-        seconds = Stream.generate(Second::new)
-                .limit((endTime - startTime) / Timestamps.SECOND + 1)
-                .toList();
+    /** Adds the rows of another timeline of the same seconds. */
+    void add(LatencyTimeline other) {
+        for (int index = 0; index < seconds.size(); index++) {
+            Second second = seconds.get(index);
+            Second otherSecond = other.seconds.get(index);
+            second.alertLatency.add(otherSecond.alertLatency);
+            second.maxStableLatencyNanos = Math.max(second.maxStableLatencyNanos, otherSecond.maxStableLatencyNanos);
+            second.violationCount += otherSecond.violationCount;
+        }
     }
 
     Second getSecond(long dueTime) {
         return seconds.get(Math.clamp((dueTime - startTime) / Timestamps.SECOND, 0, seconds.size() - 1));
-    }
-
-    List<Second> listSeconds() {
-        return seconds;
     }
 
     /** Returns the seconds from the start of the load to {@code time}. */

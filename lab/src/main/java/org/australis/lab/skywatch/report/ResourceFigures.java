@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The figures on acknowledgements, CPU, memory, network, disk and placement, and on the harness itself. */
 final class ResourceFigures {
+    private static final double MEBIBYTE = 1 << 20;
+
     private ResourceFigures() {}
 
     /** Returns a percentile of a histogram of microseconds, or NaN if it is empty. */
@@ -47,15 +49,21 @@ final class ResourceFigures {
             addWorkFigures("fault_", faultStart, resources.end(), resources.metrics(), report);
         }
         report.addFigure("max_unacknowledged_segment_count", load.maxUnacknowledgedSegmentCount());
-        addMemoryFigures(run, report);
+        if (run.isDeployed()) {
+            addSampledMemoryFigures(run, report);
+        } else {
+            addMemoryFigures(run, report);
+        }
         report.addFigure(
                 "wan_bytes", resources.end().wanByteCount() - resources.start().wanByteCount());
         report.addFigure(
                 "healthy_wan_megabytes_per_second", faultStart.computeRate(steady, ResourceSample::wanByteCount) * 1e3);
-        report.addFigure("peak_disk_bytes", resources.peakDiskBytes());
+        report.addFigure("peak_disk_bytes", run.isDeployed() ? null : resources.peakDiskBytes());
         addPlacementFigures(run, report);
 
-        report.addFigure("emulator_cpu_cores", faultStart.computeRate(steady, ResourceSample::emulatorCpuNanos));
+        report.addFigure(
+                "emulator_cpu_cores",
+                run.isDeployed() ? null : faultStart.computeRate(steady, ResourceSample::emulatorCpuNanos));
         report.addFigure("harness_cpu_cores", faultStart.computeRate(steady, ResourceSample::harnessCpuNanos));
         report.addFigure(
                 "harness_total_gc_pause_ms",
@@ -112,6 +120,19 @@ final class ResourceFigures {
         report.addFigure(
                 "max_node_gc_pause_ms",
                 pauses.stream().mapToDouble(GcPause::pauseMillis).max().orElse(Double.NaN));
+    }
+
+    /** The logs of deployed nodes are not read, so these figures have only each node's last collection before each scrape. */
+    private static void addSampledMemoryFigures(RunRecord run, BenchmarkReport report) {
+        MetricHistory metrics = run.resources().metrics();
+        Span healthySpan = new Span(run.input().getStartTime(), run.faultSpan().from());
+        Span faultSpan = new Span(run.faultSpan().from(), run.input().getEndTime());
+        String heapAfterGc = "australis_heap_after_gc_bytes";
+        report.addFigure(
+                "heap_limit_mib", metrics.findMaximum("australis_heap_max_bytes", healthySpan) / MEBIBYTE, "256");
+        report.addFigure("healthy_max_heap_after_gc_mib", metrics.findMaximum(heapAfterGc, healthySpan) / MEBIBYTE);
+        report.addFigure("fault_max_heap_after_gc_mib", metrics.findMaximum(heapAfterGc, faultSpan) / MEBIBYTE, "flat");
+        report.addFigure("max_node_gc_pause_ms", null);
     }
 
     private static @Nullable Integer findMaxHeap(List<GcPause> pauses, Predicate<GcPause> filter) {

@@ -30,7 +30,7 @@ final class TimelinePlot {
 
     private TimelinePlot(LatencyTimeline timeline) {
         this.timeline = timeline;
-        seconds = timeline.listSeconds();
+        seconds = timeline.seconds();
         double maxMillis = SERIES.stream()
                 .flatMapToDouble(series -> seconds.stream().mapToDouble(series.millis()))
                 .max()

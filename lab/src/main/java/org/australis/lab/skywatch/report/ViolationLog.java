@@ -1,5 +1,9 @@
 package org.australis.lab.skywatch.report;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +15,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -21,38 +27,57 @@ import org.australis.lab.skywatch.reference.QueryResult;
 import org.australis.lab.skywatch.workload.QueryFamily;
 
 /** Counts violations by kind, query family and due time, and keeps examples. It is not thread-safe. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class ViolationLog {
     private static final int MAX_EXAMPLES_PER_SUBSCRIPTION_SECOND = 2;
 
-    private record Group(Violation.Kind kind, QueryFamily family) {}
+    private record Example(long dueTime, String line) {}
 
     private record ExampleKey(Violation.Kind kind, String subscription, long second) {}
 
+    @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
     private static final class GroupTotals {
         long count;
-        final Set<String> subscriptions = new TreeSet<>();
-        final SpanSet seconds = new SpanSet();
+        final SortedSet<String> subscriptions = new TreeSet<>();
+        final SortedSet<Long> seconds = new TreeSet<>();
     }
 
     private final long startTime;
-    private final Map<Group, GroupTotals> totals =
-            new TreeMap<>(Comparator.comparing(Group::kind).thenComparing(Group::family));
-    private final Map<ExampleKey, Integer> exampleCounts = new HashMap<>();
-    private final List<Map.Entry<Long, String>> examplesByDueTime = new ArrayList<>();
+    private final SortedMap<Violation.Kind, SortedMap<QueryFamily, GroupTotals>> totals = new TreeMap<>();
+    private final List<Example> examples = new ArrayList<>();
 
-    ViolationLog(long startTime) {
+    @JsonIgnore
+    private final Map<ExampleKey, Integer> exampleCounts = new HashMap<>();
+
+    @JsonCreator
+    ViolationLog(@JsonProperty("start_time") long startTime) {
         this.startTime = startTime;
+    }
+
+    /** Adds the violations of other subscriptions. */
+    void add(ViolationLog other) {
+        other.totals.forEach((kind, groups) -> groups.forEach((family, otherGroup) -> {
+            GroupTotals group = getGroup(kind, family);
+            group.count += otherGroup.count;
+            group.subscriptions.addAll(otherGroup.subscriptions);
+            group.seconds.addAll(otherGroup.seconds);
+        }));
+        examples.addAll(other.examples);
+    }
+
+    private GroupTotals getGroup(Violation.Kind kind, QueryFamily family) {
+        return totals.computeIfAbsent(kind, _ -> new TreeMap<>()).computeIfAbsent(family, _ -> new GroupTotals());
     }
 
     /** {@code result} describes the columns of the violation's row. */
     void addViolation(Violation violation, QueryResult result) {
         String subscription = violation.subscription().formatName();
         long second = (violation.dueTime() - startTime) / Timestamps.SECOND;
-        GroupTotals group = totals.computeIfAbsent(
-                new Group(violation.kind(), violation.subscription().getQuery().family()), _ -> new GroupTotals());
+        GroupTotals group =
+                getGroup(violation.kind(), violation.subscription().getQuery().family());
         group.count++;
         group.subscriptions.add(subscription);
-        group.seconds.add(second, second + 1);
+        group.seconds.add(second);
         if (exampleCounts.merge(new ExampleKey(violation.kind(), subscription, second), 1, Integer::sum)
                 <= MAX_EXAMPLES_PER_SUBSCRIPTION_SECOND) {
             String line = String.format(
@@ -64,41 +89,46 @@ final class ViolationLog {
                     violation.latencyNanos() == Timestamps.END ? "" : violation.latencyNanos() / Timestamps.MILLISECOND,
                     violation.rows().isEmpty() ? "" : result.formatRow(violation.rows(), violation.row()),
                     violation.tentativeRow().isEmpty() ? "" : result.formatRow(violation.tentativeRow(), 0));
-            examplesByDueTime.add(Map.entry(violation.dueTime(), line));
+            examples.add(new Example(violation.dueTime(), line));
         }
     }
 
     long countViolations(Violation.Kind kind) {
-        return totals.entrySet().stream()
-                .filter(entry -> entry.getKey().kind() == kind)
-                .mapToLong(entry -> entry.getValue().count)
+        return totals.getOrDefault(kind, new TreeMap<>()).values().stream()
+                .mapToLong(group -> group.count)
                 .sum();
     }
 
     /** Returns one line per kind and family. */
     List<String> formatSummary() {
         List<String> lines = new ArrayList<>();
-        totals.forEach((group, total) -> lines.add(String.format(
+        totals.forEach((kind, groups) -> groups.forEach((family, total) -> lines.add(String.format(
                 Locale.ROOT,
                 "%-7s %-16s %8d rows in %3d subscriptions (such as %s), due in seconds %s",
-                group.kind(),
-                group.family().formatName(),
+                kind,
+                family.formatName(),
                 total.count,
                 total.subscriptions.size(),
-                total.subscriptions.iterator().next(),
-                total.seconds.toList().stream()
-                        .map(span -> span.from() + "-" + span.to())
-                        .collect(Collectors.joining(", ")))));
+                total.subscriptions.first(),
+                formatRanges(total.seconds)))));
         return lines;
+    }
+
+    private static String formatRanges(Set<Long> seconds) {
+        SpanSet spans = new SpanSet();
+        seconds.forEach(second -> spans.add(second, second + 1));
+        return spans.toList().stream()
+                .map(span -> span.from() + "-" + span.to())
+                .collect(Collectors.joining(", "));
     }
 
     /** Writes the examples as tab-separated values, in the order of their due times. */
     void writeExamples(Path file) throws IOException {
-        examplesByDueTime.sort(Map.Entry.comparingByKey());
+        examples.sort(Comparator.comparingLong(Example::dueTime));
         try (BufferedWriter writer = Files.newBufferedWriter(file)) {
             writer.write("kind\tsubscription\tdue_seconds\tlatency_ms\trequired_row\tfirst_tentative_row\n");
-            for (Map.Entry<Long, String> example : examplesByDueTime) {
-                writer.write(example.getValue() + "\n");
+            for (Example example : examples) {
+                writer.write(example.line() + "\n");
             }
         }
     }

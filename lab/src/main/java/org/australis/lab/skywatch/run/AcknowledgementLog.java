@@ -1,12 +1,14 @@
 package org.australis.lab.skywatch.run;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.HdrHistogram.Histogram;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 
 /** When each segment was due and when it was acknowledged. It is thread-safe. */
-final class AcknowledgementLog {
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+public final class AcknowledgementLog {
     private final LongArrayList dueTimes = new LongArrayList();
     private final LongArrayList acknowledgementTimes = new LongArrayList();
 

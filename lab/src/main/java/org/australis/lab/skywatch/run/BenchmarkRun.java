@@ -1,44 +1,26 @@
 package org.australis.lab.skywatch.run;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.australis.client.AustralisClient;
-import org.australis.core.AustralisException;
-import org.australis.core.batch.BatchCodec;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.core.wire.Json;
 import org.australis.lab.cluster.LocalCluster;
-import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.cluster.NodeOperations;
-import org.australis.lab.cluster.Polling;
 import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
 import org.australis.lab.skywatch.reference.SkyWatchInput;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
-import org.australis.lab.skywatch.workload.SkyWatchQuery;
-import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.lab.wan.WanCommand;
-import org.australis.protocol.admin.AdminMethods.TableDescription;
-import org.australis.protocol.admin.ClusterStatus;
 import org.jspecify.annotations.Nullable;
 
 /** One run against a cluster that has just been started: set-up, load, fault, recovery and the end of the streams. */
 public final class BenchmarkRun {
-    private static final Duration SETUP_TIMEOUT = Duration.ofMinutes(2);
     /** The load continues this long after recovery, so that the record includes rows that follow the correction. */
     private static final Duration FINAL_LOAD_DURATION = Duration.ofSeconds(4);
 
@@ -49,8 +31,8 @@ public final class BenchmarkRun {
     private final RunListener listener;
     private final Path outputDirectory;
     private final WallClock clock = new WallClock();
-    private final Subscribers subscribers = new Subscribers();
-    private final LoadGenerator load = new LoadGenerator(clock);
+    private final Harness harness;
+    private final AustralisClient client;
     private final ResourceMonitor monitor;
     private @Nullable Outage outage;
 
@@ -60,72 +42,53 @@ public final class BenchmarkRun {
         this.options = options;
         this.listener = listener;
         this.outputDirectory = outputDirectory;
-        monitor = new ResourceMonitor(cluster, clock, load::countTuples);
+        harness = new Harness(cluster.getDirectory(), 0, options, clock, listener, outputDirectory);
+        client = harness.getClient();
+        monitor = new ResourceMonitor(cluster, harness::takeSample);
     }
 
     public RunRecord executeRun() throws IOException {
-        options.restartNodes().forEach(cluster.getConfig()::getNode);
-        try (AustralisClient client =
-                        AustralisClient.connect(cluster.getDirectory(), LocalClusterOptions.formatRegionName(0));
-                subscribers;
-                load;
-                MetricScraper scraper = new MetricScraper(cluster.getDirectory(), clock)) {
+        try (harness;
+                MetricScraper scraper = new MetricScraper(
+                        cluster.getDirectory(), cluster.getConfig().nodes(), clock)) {
+            options.restartNodes().forEach(cluster.getConfig()::getNode);
             listener.onPhase(RunListener.Phase.CREATING_QUERIES);
-            createWorkload(client);
-            Placement placement = connectClients(client);
-            return applyLoad(client, placement, scraper.getHistory());
+            Harness.createWorkload(client, options);
+            List<Integer> regionIndexes =
+                    IntStream.range(0, options.cluster().regionCount()).boxed().toList();
+            return applyLoad(harness.connectClients(regionIndexes, QueryPart.ALL), scraper.getHistory());
         }
     }
 
-    private void createWorkload(AustralisClient client) {
-        client.executeSql(SkyWatchWorkload.formatSchemaSql(options.retention()));
-        client.loadReferenceTable(
-                SkyWatchWorkload.KNOWN_SOURCES_TABLE, options.createTraffic(0).getKnownSources());
-        client.executeSql(IntStream.range(0, options.cluster().regionCount())
-                .mapToObj(SkyWatchWorkload::formatStreamSql)
-                .collect(Collectors.joining("\n")));
-        client.executeSql(options.queries().stream().map(SkyWatchQuery::sql).collect(Collectors.joining("\n")));
+    public List<SubscriptionHistory> listSubscriptions() {
+        return harness.listSubscriptions();
     }
 
-    private Placement connectClients(AustralisClient client) throws IOException {
-        Map<String, TableDescription> tables = Stream.of(
-                        SkyWatchWorkload.DETECTIONS_TABLE, SkyWatchWorkload.NOTICES_TABLE)
-                .collect(Collectors.toMap(Function.identity(), client::describeTable));
-        for (int regionIndex = 0; regionIndex < options.cluster().regionCount(); regionIndex++) {
-            load.connectRegion(cluster.getDirectory(), tables);
-        }
-        subscribers.subscribeAll(cluster.getDirectory(), options, clock, listener);
-        if (!waitForSubscribers(SubscriptionHistory::hasStarted, SETUP_TIMEOUT, "started", client)) {
-            throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the subscriptions did not start");
-        }
-        return new Placement(
-                cluster.getConfig(),
-                saveStatus(client, "status-before-load.json").queries());
-    }
-
-    private RunRecord applyLoad(AustralisClient client, Placement placement, MetricHistory metrics) throws IOException {
-        compileGenerator();
+    private RunRecord applyLoad(Placement placement, MetricHistory metrics) throws IOException {
+        harness.compileGenerator();
         long earliestStart = clock.getTime() + LoadGenerator.LEAD_IN_TICKS * SkyWatchTraffic.TICK_DURATION;
         long startTime = Math.ceilDiv(earliestStart, Timestamps.SECOND) * Timestamps.SECOND;
         SkyWatchTraffic traffic = options.createTraffic(startTime);
-        load.startSending(traffic);
+        harness.startSending(traffic, Long.MAX_VALUE);
         clock.sleepUntil(startTime);
         listener.onPhase(RunListener.Phase.LOADING);
         ResourceSample startSample = monitor.takeSample();
-        try (var _ = new ProgressReporter(monitor, subscribers, load, listener)) {
+        try (var _ = new ProgressReporter(
+                () -> monitor.describeUsage(startSample) + ", " + harness.describeBacklog(), listener)) {
             Duration healthyDuration = options.ramp()
                     .plus(options.warmup())
                     .plus(options.scenario() == Scenario.HEALTHY ? options.faultDuration() : Duration.ZERO);
-            loadUntil(startTime + options.ramp().toNanos() + options.warmup().toNanos() / 2);
+            harness.loadUntil(startTime + options.computeSteadyOffset().toNanos());
             ResourceSample steadySample = monitor.takeSample();
-            loadUntil(startTime + healthyDuration.toNanos());
+            harness.loadUntil(startTime + healthyDuration.toNanos());
             ResourceSample faultSample = monitor.takeSample();
 
             Span faultSpan = options.scenario() == Scenario.HEALTHY
                     ? new Span(faultSample.time(), faultSample.time())
-                    : runFault(client, placement, faultSample.computeRate(steadySample, ResourceSample::nodeCpuNanos));
+                    : runFault(placement, faultSample.computeRate(steadySample, ResourceSample::nodeCpuNanos));
             ResourceSample endSample = monitor.takeSample();
-            SkyWatchInput input = new SkyWatchInput(traffic, closeStreams(client));
+            SkyWatchInput input = new SkyWatchInput(traffic, harness.finishSending());
+            harness.waitForEnd();
 
             RunRecord.Resources resources = new RunRecord.Resources(
                     startSample,
@@ -135,40 +98,24 @@ public final class BenchmarkRun {
                     monitor.updatePeakDiskBytes(),
                     readGcPauses(),
                     metrics);
-            LoadFigures loadFigures = load.collectFigures(new Span(startTime, faultSpan.from() - Timestamps.SECOND));
+            LoadFigures loadFigures = harness.getLoadLog().computeFigures(startTime, faultSpan.from());
             List<String> exitedNodes = cluster.listNodeNames().stream()
                     .filter(node -> cluster.findProcess(node).isEmpty())
                     .toList();
             return new RunRecord(
-                    options,
-                    input,
-                    placement,
-                    subscribers.listHistories(),
-                    faultSpan,
-                    outage,
-                    loadFigures,
-                    resources,
-                    exitedNodes);
-        }
-    }
-
-    /** Runs the generator until it has been compiled, so that the first ticks are sent on time. */
-    private void compileGenerator() {
-        SkyWatchTraffic traffic = options.createTraffic(0);
-        for (int tick = 0; tick < 3 * SkyWatchTraffic.TICKS_PER_SECOND; tick++) {
-            BatchCodec.encode(traffic.generateAllDetections(tick, tick + 1L));
+                    options, input, placement, faultSpan, outage, loadFigures, resources, exitedNodes, false);
         }
     }
 
     /** Returns the span of the fault, after the queries have recovered or the timeout has passed. */
-    private Span runFault(AustralisClient client, Placement placement, double healthyCores) throws IOException {
+    private Span runFault(Placement placement, double healthyCores) throws IOException {
         listener.onPhase(RunListener.Phase.FAULT);
         long startTime = clock.getTime();
         ProcessFaults processFaults = new ProcessFaults(cluster, clock, listener);
         switch (options.scenario()) {
             case LOSSY -> {
                 cluster.sendWanCommand(new WanCommand.SetLoss(LOSS_PROBABILITY));
-                loadUntil(startTime + options.faultDuration().toNanos());
+                harness.loadUntil(startTime + options.faultDuration().toNanos());
             }
             case CRASHES -> processFaults.runRandomCrashes(options.faultDuration(), options.seed());
             case ROLLING_RESTART ->
@@ -185,19 +132,20 @@ public final class BenchmarkRun {
             case DISK_STALL -> {
                 DiskStall stall = new DiskStall(outputDirectory);
                 stall.setStalled(true);
-                loadUntil(startTime + options.faultDuration().toNanos());
+                harness.loadUntil(startTime + options.faultDuration().toNanos());
                 stall.setStalled(false);
             }
             case CPU_THROTTLE -> throttleNodes(healthyCores * Scenario.THROTTLED_CPU_SHARE);
             // The hot key is part of the traffic.
-            case HOT_KEY -> loadUntil(startTime + options.faultDuration().toNanos());
+            case HOT_KEY ->
+                harness.loadUntil(startTime + options.faultDuration().toNanos());
             default -> outage = NetworkFaults.runOutage(cluster, options, clock, listener);
         }
         long endTime = outage != null ? outage.healStart() : clock.getTime();
         listener.onPhase(RunListener.Phase.RECOVERING);
-        waitForSubscribers(
-                history -> history.hasRecoveredFrom(endTime), options.recoveryTimeout(), "recovered", client);
-        loadUntil(clock.getTime() + FINAL_LOAD_DURATION.toNanos());
+        harness.waitForSubscribers(
+                history -> history.hasRecoveredFrom(endTime), options.recoveryTimeout(), "recovered");
+        harness.loadUntil(clock.getTime() + FINAL_LOAD_DURATION.toNanos());
         return new Span(startTime, endTime);
     }
 
@@ -213,57 +161,6 @@ public final class BenchmarkRun {
                 "the nodes were limited to %.2f cores, and used %.2f",
                 coreLimit,
                 monitor.takeSample().computeRate(start, ResourceSample::nodeCpuNanos)));
-    }
-
-    /** Returns the number of ticks that were sent. A timeout is left to the gate to report. */
-    private long closeStreams(AustralisClient client) throws IOException {
-        listener.onPhase(RunListener.Phase.CLOSING_STREAMS);
-        long tickCount = load.finishSending();
-        Predicate<SubscriptionHistory> hasEnded = history -> history.getStableFrontier() == Timestamps.END;
-        if (waitForSubscribers(hasEnded, options.recoveryTimeout(), "ended", client)) {
-            waitUntil(load::isFullyAcknowledged, options.recoveryTimeout());
-        }
-        return tickCount;
-    }
-
-    private void loadUntil(long time) {
-        waitUntil(() -> false, Duration.ofNanos(time - clock.getTime()));
-    }
-
-    /** Returns false after a timeout, and throws as soon as a source or a subscription has failed. */
-    private boolean waitUntil(BooleanSupplier condition, Duration timeout) {
-        return Polling.tryWaitUntil(
-                () -> {
-                    Optional<String> failure = load.findFailure().or(subscribers::findFailure);
-                    if (failure.isPresent()) {
-                        throw new AustralisException(AustralisException.Code.INTERNAL, failure.get());
-                    }
-                    return condition.getAsBoolean();
-                },
-                timeout);
-    }
-
-    private boolean waitForSubscribers(
-            Predicate<SubscriptionHistory> condition, Duration timeout, String expectedState, AustralisClient client)
-            throws IOException {
-        if (waitUntil(() -> subscribers.listPendingNames(condition).isEmpty(), timeout)) {
-            return true;
-        }
-        List<String> names = subscribers.listPendingNames(condition);
-        listener.onProgress(names.size() + " subscriptions have not " + expectedState + " after " + timeout.toSeconds()
-                + " s, such as " + names.subList(0, Math.min(5, names.size())));
-        try {
-            saveStatus(client, "status-not-" + expectedState + ".json");
-        } catch (AustralisException exception) {
-            listener.onProgress("cannot get the cluster's status: " + exception.getMessage());
-        }
-        return false;
-    }
-
-    private ClusterStatus saveStatus(AustralisClient client, String fileName) throws IOException {
-        ClusterStatus status = client.getStatus();
-        Files.write(outputDirectory.resolve(fileName), Json.encode(status));
-        return status;
     }
 
     private List<GcPause> readGcPauses() throws IOException {

@@ -13,4 +13,22 @@ public record LoadFigures(
         long maxUnacknowledgedSegmentCount,
         Histogram lateness,
         Histogram healthyAcknowledgementLatency,
-        Histogram acknowledgementLatency) {}
+        Histogram acknowledgementLatency) {
+    /** Combines two processes. Their longest queues are assumed to coincide. */
+    public LoadFigures add(LoadFigures other) {
+        return new LoadFigures(
+                tupleCount + other.tupleCount,
+                unacknowledgedSegmentCount + other.unacknowledgedSegmentCount,
+                maxUnacknowledgedSegmentCount + other.maxUnacknowledgedSegmentCount,
+                addHistograms(lateness, other.lateness),
+                addHistograms(healthyAcknowledgementLatency, other.healthyAcknowledgementLatency),
+                addHistograms(acknowledgementLatency, other.acknowledgementLatency));
+    }
+
+    private static Histogram addHistograms(Histogram first, Histogram second) {
+        Histogram sum = new Histogram(first.getNumberOfSignificantValueDigits());
+        sum.add(first);
+        sum.add(second);
+        return sum;
+    }
+}

@@ -14,7 +14,6 @@ import org.HdrHistogram.Histogram;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.core.batch.Batch;
-import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
@@ -45,7 +44,7 @@ final class LoadGenerator implements AutoCloseable {
     private final LongAdder tupleCount = new LongAdder();
     private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
     private final List<Thread> threads = new ArrayList<>();
-    private long endTick = Long.MAX_VALUE;
+    private long endTick;
     private long claimedTickCount;
     private volatile boolean closed;
 
@@ -63,9 +62,8 @@ final class LoadGenerator implements AutoCloseable {
         this.clock = clock;
     }
 
-    /** Opens the sources of the next region. The streams must exist. */
-    void connectRegion(ClusterDirectory directory, Map<String, TableDescription> tables) {
-        int regionIndex = clients.size();
+    /** Opens the sources of a region. The streams must exist. */
+    void connectRegion(ClusterDirectory directory, int regionIndex, Map<String, TableDescription> tables) {
         AustralisClient client =
                 AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex), CLIENT_NAME);
         clients.add(client);
@@ -91,12 +89,13 @@ final class LoadGenerator implements AutoCloseable {
         return new SiteSource(client.openSource(table.definition().name(), Long.MAX_VALUE), site, streams, start);
     }
 
-    void startSending(SkyWatchTraffic traffic) {
+    synchronized void startSending(SkyWatchTraffic traffic, long tickCount) {
+        endTick = tickCount;
         for (List<SiteSource> sources : sourcesByRegion) {
             AcknowledgementLog log = new AcknowledgementLog();
             acknowledgementLogs.add(log);
             threads.add(Thread.ofPlatform()
-                    .name("load-" + LocalClusterOptions.formatRegionName(threads.size()))
+                    .name("load-" + threads.size())
                     .daemon()
                     .uncaughtExceptionHandler((_, error) -> recordFailure(error))
                     .start(() -> sendTicks(traffic, sources, log)));
@@ -174,21 +173,13 @@ final class LoadGenerator implements AutoCloseable {
         return Optional.ofNullable(failure.get());
     }
 
-    /** Summarizes the run. Acknowledgements count as healthy if their segment was due in {@code healthySpan}. */
-    LoadFigures collectFigures(Span healthySpan) {
-        Histogram healthyMicros = new Histogram(2);
-        Histogram allMicros = new Histogram(2);
-        for (AcknowledgementLog log : acknowledgementLogs) {
-            log.recordLatencies(healthySpan, healthyMicros);
-            log.recordLatencies(new Span(Timestamps.BEGINNING, Timestamps.END), allMicros);
-        }
-        return new LoadFigures(
+    LoadLog getLog() {
+        return new LoadLog(
                 tupleCount.sum(),
                 unacknowledgedCount.get(),
                 maxUnacknowledgedCount.get(),
                 latenessMicros.copy(),
-                healthyMicros,
-                allMicros);
+                acknowledgementLogs);
     }
 
     @Override

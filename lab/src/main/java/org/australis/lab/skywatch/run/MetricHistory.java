@@ -1,5 +1,6 @@
 package org.australis.lab.skywatch.run;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -9,7 +10,11 @@ import java.util.stream.IntStream;
 import org.australis.core.time.Span;
 
 /** The samples of the nodes' Prometheus metrics. Each metric is summed over its labels. It is thread-safe. */
+@JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 public final class MetricHistory {
+    static final String CPU_SECONDS = "process_cpu_seconds_total";
+    static final String WAN_BYTES = "australis_wan_sent_bytes_total";
+
     private record Sample(long time, Map<String, Double> values) {
         double getValue(String name) {
             return values.getOrDefault(name, 0.0);
@@ -22,7 +27,8 @@ public final class MetricHistory {
     synchronized void addSample(String node, long time, String text) {
         Map<String, Double> values = new HashMap<>();
         text.lines()
-                .filter(line -> line.startsWith("australis_") && !line.startsWith("australis_fragment_"))
+                .filter(line -> line.startsWith(CPU_SECONDS)
+                        || (line.startsWith("australis_") && !line.startsWith("australis_fragment_")))
                 .forEach(line -> values.merge(
                         line.split("[{ ]", 2)[0].intern(),
                         Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)),
@@ -56,5 +62,23 @@ public final class MetricHistory {
                 .mapToDouble(sample -> sample.getValue(name))
                 .max()
                 .orElse(Double.NaN);
+    }
+
+    /** Returns the nodes whose CPU time has decreased, which takes a new process. */
+    synchronized List<String> listRestartedNodes() {
+        return samplesByNode.entrySet().stream()
+                .filter(entry -> IntStream.range(1, entry.getValue().size())
+                        .anyMatch(index -> entry.getValue().get(index).getValue(CPU_SECONDS)
+                                < entry.getValue().get(index - 1).getValue(CPU_SECONDS)))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns the samples of both histories, which are complete and have different nodes. */
+    synchronized MetricHistory merge(MetricHistory other) {
+        MetricHistory union = new MetricHistory();
+        union.samplesByNode.putAll(samplesByNode);
+        union.samplesByNode.putAll(other.samplesByNode);
+        return union;
     }
 }

@@ -22,7 +22,7 @@ final class NetworkFaults {
                         .map(LocalClusterOptions::formatRegionName)
                         .toList())
                 .toList();
-        boolean disconnectsSources = options.scenario() == Scenario.UPLINK;
+        boolean disconnectsSources = options.scenario().disconnectsSources();
 
         long cutStart = clock.getTime();
         cluster.sendWanCommand(
@@ -36,7 +36,6 @@ final class NetworkFaults {
         long healEnd = clock.getTime();
         listener.onProgress("healed the network");
 
-        return new Outage(
-                cutStart, cutEnd, healStart, healEnd, components, disconnectsSources, options.computeInFlightNanos());
+        return options.createOutage(cutStart, cutEnd, healStart, healEnd);
     }
 }

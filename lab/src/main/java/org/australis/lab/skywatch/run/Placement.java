@@ -1,6 +1,5 @@
 package org.australis.lab.skywatch.run;
 
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,43 +7,48 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.australis.core.config.ClusterConfig;
+import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.protocol.admin.ClusterStatus;
 
 /** Where the fragments of each query run, according to a status report. */
-public final class Placement {
-    private final ClusterConfig config;
-    private final Map<String, List<ClusterStatus.FragmentStatus>> replicasByQuery = new TreeMap<>();
+public record Placement(Map<String, List<Replica>> replicasByQuery) {
+    /** One replica of a fragment. */
+    public record Replica(int stage, int partition, String node, int regionIndex) {}
 
-    public Placement(ClusterConfig config, List<ClusterStatus.QueryStatus> queries) {
-        this.config = config;
-        queries.forEach(query -> replicasByQuery.put(query.name(), query.fragments()));
+    static Placement fromStatus(ClusterConfig config, List<ClusterStatus.QueryStatus> queries) {
+        Map<String, List<Replica>> replicasByQuery = new TreeMap<>();
+        for (ClusterStatus.QueryStatus query : queries) {
+            replicasByQuery.put(
+                    query.name(),
+                    query.fragments().stream()
+                            .map(fragment -> new Replica(
+                                    fragment.stage(),
+                                    fragment.partition(),
+                                    fragment.node(),
+                                    LocalClusterOptions.parseRegionIndex(
+                                            config.getNode(fragment.node()).region())))
+                            .toList());
+        }
+        return new Placement(replicasByQuery);
     }
 
-    private List<ClusterStatus.FragmentStatus> listReplicas(String query) {
+    private List<Replica> listReplicas(String query) {
         return replicasByQuery.getOrDefault(query, List.of());
     }
 
     /** Returns, for each fragment of the query, the indexes of its replicas' regions. */
     public Collection<List<Integer>> listReplicaRegions(String query) {
-        List<String> regions = config.nodes().stream()
-                .map(ClusterConfig.Node::region)
-                .distinct()
-                .toList();
-        Map<List<Integer>, List<Integer>> regionsByFragment = new HashMap<>();
-        for (ClusterStatus.FragmentStatus replica : listReplicas(query)) {
-            regionsByFragment
-                    .computeIfAbsent(List.of(replica.stage(), replica.partition()), _ -> new ArrayList<>())
-                    .add(regions.indexOf(config.getNode(replica.node()).region()));
-        }
-        return regionsByFragment.values();
+        return listReplicas(query).stream()
+                .collect(Collectors.groupingBy(
+                        replica -> List.of(replica.stage(), replica.partition()),
+                        Collectors.mapping(Replica::regionIndex, Collectors.toList())))
+                .values();
     }
 
     public long countStages(String query) {
-        return listReplicas(query).stream()
-                .map(ClusterStatus.FragmentStatus::stage)
-                .distinct()
-                .count();
+        return listReplicas(query).stream().map(Replica::stage).distinct().count();
     }
 
     /** Returns whether some node runs more than one stage of the query. */

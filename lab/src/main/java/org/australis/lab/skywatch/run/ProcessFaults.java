@@ -76,7 +76,7 @@ final class ProcessFaults {
         cluster.restartNodes(cluster.listNodeNames());
         long listenTime = clock.getTime();
         listener.onProgress("every node listens again");
-        return new Outage(killStart, killEnd, listenTime, listenTime, List.of(), true, options.computeInFlightNanos());
+        return options.createOutage(killStart, killEnd, listenTime, listenTime);
     }
 
     /** Each role is looked up when its turn comes, since the earlier faults change the replica sets. */

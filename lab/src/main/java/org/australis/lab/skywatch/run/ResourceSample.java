@@ -19,4 +19,16 @@ public record ResourceSample(
     public double computeRate(ResourceSample earlier, ToLongFunction<ResourceSample> counter) {
         return (double) (counter.applyAsLong(this) - counter.applyAsLong(earlier)) / (time - earlier.time);
     }
+
+    /** Adds the counters of other processes, and keeps this sample's time. */
+    ResourceSample add(ResourceSample other) {
+        return new ResourceSample(
+                time,
+                nodeCpuNanos + other.nodeCpuNanos,
+                emulatorCpuNanos + other.emulatorCpuNanos,
+                harnessCpuNanos + other.harnessCpuNanos,
+                harnessPauseMillis + other.harnessPauseMillis,
+                wanByteCount + other.wanByteCount,
+                tupleCount + other.tupleCount);
+    }
 }

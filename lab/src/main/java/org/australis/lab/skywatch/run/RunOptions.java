@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import org.australis.core.AustralisException;
 import org.australis.lab.cluster.LocalClusterOptions;
+import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.traffic.SkyWatchTraffic;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
+import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,19 @@ public record RunOptions(
         }
     }
 
-    SkyWatchTraffic createTraffic(long startTime) {
+    public List<SkyWatchQuery> listSubscribedQueries(int regionIndex) {
+        return queries.stream()
+                .filter(query -> SkyWatchWorkload.listSubscriberRegions(query, cluster.regionCount())
+                        .contains(regionIndex))
+                .toList();
+    }
+
+    /** Returns the time from the start of the load to the middle of the warm-up, when most code has been compiled. */
+    public Duration computeSteadyOffset() {
+        return ramp.plus(warmup.dividedBy(2));
+    }
+
+    public SkyWatchTraffic createTraffic(long startTime) {
         long faultTick = ramp.plus(warmup).toNanos() / SkyWatchTraffic.TICK_DURATION;
         long hotKeyTickCount =
                 scenario == Scenario.HOT_KEY ? faultDuration.toNanos() / SkyWatchTraffic.TICK_DURATION : 0;
@@ -67,8 +81,20 @@ public record RunOptions(
                         ramp.toNanos() / SkyWatchTraffic.TICK_DURATION, faultTick, faultTick + hotKeyTickCount));
     }
 
+    /** Returns the scenario's outage at the given times. */
+    public Outage createOutage(long cutStart, long cutEnd, long healStart, long healEnd) {
+        return new Outage(
+                cutStart,
+                cutEnd,
+                healStart,
+                healEnd,
+                scenario.listComponents(cluster.regionCount()),
+                scenario.disconnectsSources(),
+                computeInFlightNanos());
+    }
+
     /** Returns the time after healing within which a source's live data can be expected at any node. */
-    long computeInFlightNanos() {
+    private long computeInFlightNanos() {
         int regionCount = cluster.regionCount();
         return cluster.wanProfile()
                         .createConditions(0, regionCount / 2, regionCount)

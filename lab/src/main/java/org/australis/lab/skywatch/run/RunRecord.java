@@ -2,6 +2,7 @@ package org.australis.lab.skywatch.run;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.australis.core.time.Span;
 import org.australis.lab.skywatch.check.Outage;
 import org.australis.lab.skywatch.check.Reachability;
@@ -11,22 +12,24 @@ import org.australis.lab.skywatch.workload.SkyWatchQuery;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that was observed during a run. Times are wall-clock nanoseconds.
+ * What was observed during a run, apart from the events of the subscriptions. Times are wall-clock nanoseconds.
  *
  * @param faultSpan from the first fault to the end of the last; empty, at the end of the input, if there was none
  * @param outage the network fault, if the scenario has one
  * @param exitedNodes the nodes that were not running at the end
+ * @param isDeployed whether the nodes ran on other machines, so that only their metrics were observed
  */
 public record RunRecord(
         RunOptions options,
         SkyWatchInput input,
         Placement placement,
-        List<SubscriptionHistory> subscriptions,
+
         Span faultSpan,
         @Nullable Outage outage,
         LoadFigures load,
         Resources resources,
-        List<String> exitedNodes) {
+        List<String> exitedNodes,
+        boolean isDeployed) {
     /**
      * The samples and logs of resource use.
      *
@@ -40,7 +43,19 @@ public record RunRecord(
             ResourceSample end,
             long peakDiskBytes,
             List<GcPause> gcPauses,
-            MetricHistory metrics) {}
+            MetricHistory metrics) {
+        /** Combines disjoint sets of processes that were sampled at the same times. */
+        public Resources add(Resources other) {
+            return new Resources(
+                    start.add(other.start),
+                    steady.add(other.steady),
+                    faultStart.add(other.faultStart),
+                    end.add(other.end),
+                    peakDiskBytes + other.peakDiskBytes,
+                    Stream.concat(gcPauses.stream(), other.gcPauses.stream()).toList(),
+                    metrics.merge(other.metrics));
+        }
+    }
 
     /** Returns what the outage hid from a subscription, if there was an outage. */
     public Optional<Reachability> findReachability(SubscriptionHistory subscription) {
@@ -48,13 +63,5 @@ public record RunRecord(
         return Optional.ofNullable(outage)
                 .map(fault -> Reachability.compute(
                         fault, query, subscription.getRegionIndex(), placement.listReplicaRegions(query.name())));
-    }
-
-    /** Returns when every subscription had been stable and current after the fault, or {@code END}. */
-    public long findRecoveryTime() {
-        return subscriptions.stream()
-                .mapToLong(subscription -> subscription.findRecoveryTime(faultSpan.to()))
-                .max()
-                .orElseThrow();
     }
 }

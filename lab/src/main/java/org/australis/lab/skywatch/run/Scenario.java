@@ -113,4 +113,21 @@ public enum Scenario {
     boolean splitsRegions() {
         return this == REGION_SPLIT || this == HALF_SPLIT || this == STORM;
     }
+
+    boolean disconnectsSources() {
+        return this == UPLINK || this == RESTART_ALL;
+    }
+
+    /** Returns whether the fault makes some input unreachable. */
+    public boolean hasOutage() {
+        return splitsRegions() || disconnectsSources();
+    }
+
+    public boolean restartsNodes() {
+        return this == CRASHES || this == RESTARTS || this == ROLLING_RESTART || this == RESTART_ALL;
+    }
+
+    public boolean isOverload() {
+        return this == DISK_STALL || this == CPU_THROTTLE || this == HOT_KEY;
+    }
 }

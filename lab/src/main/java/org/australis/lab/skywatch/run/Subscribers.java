@@ -9,7 +9,6 @@ import org.australis.core.time.Timestamps;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.skywatch.check.SubscriptionHistory;
 import org.australis.lab.skywatch.workload.SkyWatchQuery;
-import org.australis.lab.skywatch.workload.SkyWatchWorkload;
 import org.australis.runtime.ClusterDirectory;
 
 /** The subscriptions of a run. They share a few clients per region, each with its own event loop. */
@@ -19,22 +18,21 @@ final class Subscribers implements AutoCloseable {
     private final List<AustralisClient> clients = new ArrayList<>();
     private final List<SubscriptionHistory> histories = new ArrayList<>();
 
-    void subscribeAll(ClusterDirectory directory, RunOptions options, WallClock clock, RunListener listener) {
-        int regionCount = options.cluster().regionCount();
-        for (int regionIndex = 0; regionIndex < regionCount; regionIndex++) {
-            int subscriptionCount = 0;
-            for (SkyWatchQuery query : options.queries()) {
-                if (!SkyWatchWorkload.listSubscriberRegions(query, regionCount).contains(regionIndex)) {
-                    continue;
-                }
-                if (subscriptionCount++ % SUBSCRIPTIONS_PER_CLIENT == 0) {
-                    clients.add(AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex)));
-                }
-                SubscriptionHistory history =
-                        new SubscriptionHistory(query, regionIndex, clock::getTime, listener::onEvent);
-                histories.add(history);
-                clients.getLast().subscribe(query.name(), Timestamps.BEGINNING, history);
+    void subscribeRegion(
+            ClusterDirectory directory,
+            int regionIndex,
+            List<SkyWatchQuery> queries,
+            WallClock clock,
+            RunListener listener) {
+        for (int index = 0; index < queries.size(); index++) {
+            if (index % SUBSCRIPTIONS_PER_CLIENT == 0) {
+                clients.add(AustralisClient.connect(directory, LocalClusterOptions.formatRegionName(regionIndex)));
             }
+            SkyWatchQuery query = queries.get(index);
+            SubscriptionHistory history =
+                    new SubscriptionHistory(query, regionIndex, clock::getTime, listener::onEvent);
+            histories.add(history);
+            clients.getLast().subscribe(query.name(), Timestamps.BEGINNING, history);
         }
     }
 

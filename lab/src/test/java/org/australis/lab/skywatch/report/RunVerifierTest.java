@@ -5,12 +5,13 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
@@ -115,6 +116,29 @@ class RunVerifierTest {
                 .isEqualTo(5);
     }
 
+    @Test
+    void findingsOfSeparateVerifiersMergeIntoTheReportOfOne() throws Exception {
+        List<SubscriptionHistory> histories = new ArrayList<>(List.of(createHistory(11, 16, _ -> Batch.EMPTY)));
+        query = AGGREGATE;
+        histories.add(createHistory(8, 22, _ -> Batch.EMPTY));
+        RunRecord run = createRun(Scenario.CRASHES);
+        Findings whole = new RunVerifier(run, histories, Duration.ZERO).checkSubscriptions(COMPLETE);
+        Findings merged = Findings.merge(
+                INPUT,
+                histories.stream()
+                        .map(history ->
+                                new RunVerifier(run, List.of(history), Duration.ZERO).checkSubscriptions(COMPLETE))
+                        .toList());
+
+        BenchmarkReport report = new ReportBuilder(run, merged).buildReport(List.of(), outputDirectory);
+        assertThat(report.formatText())
+                .isEqualTo(new ReportBuilder(run, whole)
+                        .buildReport(List.of(), outputDirectory)
+                        .formatText())
+                .contains("LATE    sky_hotspot", "LATE    brightest");
+        assertThat(report.formatFigure("correction_seconds")).isEqualTo("8.1");
+    }
+
     private void assertUntrue(UnaryOperator<Batch> edit) throws Exception {
         assertThat(verifyRun(Scenario.CPU_THROTTLE, 11, 16, edit).listBrokenPromises())
                 .singleElement()
@@ -161,6 +185,14 @@ class RunVerifierTest {
 
     private BenchmarkReport verifyRun(Scenario scenario, int firstSecond, int endSecond, UnaryOperator<Batch> edit)
             throws Exception {
+        BenchmarkReport report = new RunVerifier(
+                        createRun(scenario), List.of(createHistory(firstSecond, endSecond, edit)), Duration.ZERO)
+                .verifyRun(outputDirectory, _ -> {});
+        assertThat(report.listGateFailures()).isEmpty();
+        return report;
+    }
+
+    private RunRecord createRun(Scenario scenario) {
         LocalClusterOptions cluster = new LocalClusterOptions(1, 1, WanProfile.RING);
         RunOptions options = new RunOptions(
                 scenario,
@@ -177,11 +209,10 @@ class RunVerifierTest {
         Span faultSpan = scenario == Scenario.HEALTHY
                 ? new Span(INPUT.getEndTime(), INPUT.getEndTime())
                 : new Span(toTime(10), toTime(15));
-        RunRecord run = new RunRecord(
+        return new RunRecord(
                 options,
                 INPUT,
-                new Placement(cluster.createConfig(IntStream.range(1, 10).iterator()), List.of()),
-                List.of(createHistory(firstSecond, endSecond, edit)),
+                new Placement(Map.of()),
                 faultSpan,
                 null,
                 new LoadFigures(0, 0, 0, new Histogram(2), new Histogram(2), new Histogram(2)),
@@ -193,10 +224,8 @@ class RunVerifierTest {
                         0,
                         List.of(),
                         new MetricHistory()),
-                List.of());
-        BenchmarkReport report = new RunVerifier(run, Duration.ZERO, outputDirectory, _ -> {}).verifyRun();
-        assertThat(report.listGateFailures()).isEmpty();
-        return report;
+                List.of(),
+                false);
     }
 
     /** The nodes use 0.1 cores. */
