@@ -28,6 +28,7 @@ public final class AdaptiveFilter {
         private long inputCount;
         private long passCount;
         private boolean isBranchFree;
+        private boolean isSelectiveThreshold;
 
         Step(CompiledCondition.Conjunct conjunct) {
             this.conjunct = conjunct;
@@ -87,9 +88,13 @@ public final class AdaptiveFilter {
         // A threshold that few rows pass is still unpredictable among the candidates of a similar one.
         boolean isBranchFree = step.isBranchFree
                 || (loop == Kernel.Loop.SELECTION && step.conjunct.threshold() != null && step.equals(steps[0]));
-        int count = step.conjunct
-                .term()
-                .filter(loop, isBranchFree, left.columns(), right.columns(), from, to, rows, failures);
+        DoubleInterval interval = step.conjunct.interval();
+        // A kernel is faster only for one threshold that rejects nearly all rows.
+        int count = interval != null && (isBranchFree || !step.isSelectiveThreshold) && interval.canFilter(left)
+                ? interval.filterRows(loop, left, from, to, rows.leftRows())
+                : step.conjunct
+                        .term()
+                        .filter(loop, isBranchFree, left.columns(), right.columns(), from, to, rows, failures);
         step.passCount += count;
         return count;
     }
@@ -108,6 +113,7 @@ public final class AdaptiveFilter {
             double passRate = step.estimatePassRate();
             step.isBranchFree =
                     step.conjunct.hasBranchFreeForm() && Math.min(passRate, 1 - passRate) > PREDICTABLE_RATE;
+            step.isSelectiveThreshold = step.conjunct.threshold() != null && passRate <= PREDICTABLE_RATE;
             step.inputCount -= step.inputCount / 4;
             step.passCount -= step.passCount / 4;
         }

@@ -27,6 +27,9 @@ public final class CompiledCondition {
             LikePattern.class,
             TimestampField.class);
 
+    /** That of one comparison, because both bounds are tested at once. */
+    private static final long INTERVAL_COST = 3;
+
     /** The groups of conjuncts, in evaluation order. */
     enum Tier {
         /** Cheap and unable to fail, so a filter may reorder them. */
@@ -40,13 +43,15 @@ public final class CompiledCondition {
      * One operand of the outermost AND.
      *
      * @param cost the number of operations and operands
+     * @param interval the values that satisfy the conjunct, if it is one threshold or two on one column
      */
     record Conjunct(
             BoundTerm term,
             Tier tier,
             long cost,
             boolean hasBranchFreeForm,
-            @Nullable Threshold threshold) {}
+            @Nullable Threshold threshold,
+            @Nullable DoubleInterval interval) {}
 
     private final List<Conjunct> conjuncts;
 
@@ -70,10 +75,29 @@ public final class CompiledCondition {
         for (Expression condition : conditions) {
             addConjuncts(CastLowering.coerce(lowering.lowerExpression(condition), DataType.BOOLEAN), conjuncts);
         }
-        return new CompiledCondition(conjuncts.stream()
-                .map(term -> createConjunct(term, loop))
-                .sorted(Comparator.comparing(Conjunct::tier))
-                .toList());
+        List<Conjunct> compiled = new ArrayList<>();
+        while (!conjuncts.isEmpty()) {
+            Term term = conjuncts.removeFirst();
+            DoubleInterval interval = loop == Kernel.Loop.RANGE ? findInterval(term) : null;
+            for (int index = 0; interval != null && index < conjuncts.size(); index++) {
+                DoubleInterval other = findInterval(conjuncts.get(index));
+                DoubleInterval intersection = other == null ? null : interval.intersect(other);
+                if (intersection != null && !intersection.equals(interval) && !intersection.equals(other)) {
+                    term = new Term.Control(
+                            Term.Control.Kind.AND, List.of(term, conjuncts.remove(index)), boolean.class);
+                    interval = intersection;
+                    break;
+                }
+            }
+            compiled.add(createConjunct(term, loop, interval));
+        }
+        compiled.sort(Comparator.comparing(Conjunct::tier));
+        return new CompiledCondition(compiled);
+    }
+
+    private static @Nullable DoubleInterval findInterval(Term term) {
+        Threshold threshold = Threshold.matchTerm(term);
+        return threshold == null ? null : DoubleInterval.fromThreshold(threshold);
     }
 
     public AdaptiveFilter createFilter(FailureListener failures) {
@@ -132,13 +156,14 @@ public final class CompiledCondition {
         return classifyTerm(band) == Tier.REORDERABLE ? band : null;
     }
 
-    private static Conjunct createConjunct(Term term, Kernel.Loop loop) {
+    private static Conjunct createConjunct(Term term, Kernel.Loop loop, @Nullable DoubleInterval interval) {
         return new Conjunct(
                 new BoundTerm(term, PhysicalType.INT, loop),
                 classifyTerm(term),
-                term.streamTerms().count(),
+                (interval == null ? term.streamTerms().count() : INTERVAL_COST),
                 KernelGenerator.findBranchFreeMethod(term) != null,
-                Threshold.matchTerm(term));
+                Threshold.matchTerm(term),
+                interval);
     }
 
     private static Tier classifyTerm(Term term) {

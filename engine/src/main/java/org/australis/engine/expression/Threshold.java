@@ -44,6 +44,10 @@ record Threshold(int column, Method comparison, boolean isLowerBound, double bou
         return thresholds;
     }
 
+    boolean isStrict() {
+        return comparison.getName().equals("isLess");
+    }
+
     /** Returns true only if every value that passes this threshold passes {@code other}. */
     boolean implies(Threshold other) {
         return isLowerBound == other.isLowerBound
