@@ -25,6 +25,7 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
     private final long paneWidth;
     private final TimeBuckets<AggregationTable> openPanes;
     private final PaneTree sealedPanes;
+    private final @Nullable CutoffFilter cutoffFilter;
     /** No window that starts before this time remains to be emitted. For a cumulative one, its last pane counts. */
     private long minWindowStart;
     /** The group count of the last complete pane, which sizes the next one. */
@@ -53,11 +54,16 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
                 .longValue();
         openPanes = new TimeBuckets<>(node.timeColumn(), paneWidth, this::createPane);
         sealedPanes = new PaneTree(aggregation, paneWidth, node.size());
+        cutoffFilter = CutoffFilter.tryCreate(node, aggregation);
     }
 
     @Override
     public void accept(int port, Batch batch, Consumer<Batch> output) {
-        openPanes.addRows(batch);
+        if (cutoffFilter == null) {
+            openPanes.addRows(batch);
+        } else {
+            cutoffFilter.addStates(batch);
+        }
     }
 
     @Override
@@ -67,6 +73,9 @@ public final class WindowAggregateOperator implements Operator, SelectionReader 
 
     @Override
     public void advance(long boundary, Consumer<Batch> output) {
+        if (cutoffFilter != null) {
+            cutoffFilter.drainStates(this);
+        }
         long endLimit = Timestamps.subtract(boundary, node.delay());
         openPanes.removeBefore(
                 Timestamps.subtract(endLimit, paneWidth), (start, pane) -> completePane(start, pane, output));

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param argumentType the type of the original argument, also in the FINAL phase; BIGINT for COUNT(*)
  * @param order for ARG_MIN, ARG_MAX and ARRAY_AGG, the order of the rows, in which ties break by the argument. A row is
  *     ignored if its first term is NULL.
- * @param cutoff null, or a finite value such that a MAX of doubles ignores those below it, and a MIN those above it
+ * @param cutoff null, or a finite value such that a MAX of doubles ignores those below it, and a MIN those above it.
+ *     The consumer must reject a group whose result is then NULL, and the aggregation may omit it.
  */
 public record AggregateCall(
         Kind kind,
