@@ -43,6 +43,9 @@ final class ChainLayout {
     private final Map<String, Double> addedLoadsByNode = new HashMap<>();
     private final List<List<List<String>>> replicasByStage = new ArrayList<>();
 
+    /** The replicas of the group that the query joins, or an empty list. They are preferred where no other rule decides. */
+    private List<List<List<String>>> group = List.of();
+
     ChainLayout(
             ClusterConfig config,
             RegionTopology topology,
@@ -69,6 +72,7 @@ final class ChainLayout {
      */
     List<List<List<String>>> assignNodes(
             PlacementOptions options, List<String> inputRegions, List<List<String>> nodesByScan, boolean farApart) {
+        group = connections.getGroups().findGroup(options, plan, nodesByScan, loads);
         int chainCount = Math.min(options.replicaCount(), config.nodes().size());
         options.regions().stream().distinct().forEach(region -> chains.add(new Chain(region, false)));
         while (chains.size() < chainCount) {
@@ -80,7 +84,12 @@ final class ChainLayout {
             for (int partition = 0; partition < stage.partitionCount(); partition++) {
                 List<Node> replicas = new ArrayList<>();
                 for (Chain chain : chains) {
-                    Node node = selectNode(stage, chain, replicas, peers);
+                    Node node = selectNode(
+                            stage,
+                            chain,
+                            replicas,
+                            peers,
+                            findGroupNode(replicasByStage.size(), partition, replicas.size()));
                     replicas.add(node);
                     chain.nodes.add(node.name());
                     chain.regions.add(node.region());
@@ -109,6 +118,7 @@ final class ChainLayout {
             }
         }
         return regions.preferMatching(region -> !unreachableNodes.containsAll(config.listNodeNames(region)))
+                .preferMatching(region -> config.listNodeNames(region).contains(findGroupNode(0, 0, chains.size())))
                 .preferLowest(this::estimateRegionLoad)
                 .getFirst();
     }
@@ -122,7 +132,8 @@ final class ChainLayout {
         return (nodes.stream().mapToDouble(loads::getLoad).sum() + activationLoad) / nodes.size();
     }
 
-    private Node selectNode(QueryPlan.Stage stage, Chain chain, List<Node> replicas, Set<String> peers) {
+    private Node selectNode(
+            QueryPlan.Stage stage, Chain chain, List<Node> replicas, Set<String> peers, String groupNode) {
         List<String> replicaRegions = replicas.stream().map(Node::region).toList();
         Candidates<Node> nodes = new Candidates<>(config.nodes())
                 .preferMatching(node -> !replicas.contains(node))
@@ -149,10 +160,17 @@ final class ChainLayout {
                 // The partitions of a stage exist to use several nodes.
                 .preferLowest(node -> Collections.frequency(
                         chain.nodes.subList(countEarlierFragments(), chain.nodes.size()), node.name()))
+                .preferMatching(node -> node.name().equals(groupNode))
                 .preferLowest(node -> loads.getLoad(node.name())
                         + connections.estimateAddedLoad(node.name(), peers)
                         + addedLoadsByNode.getOrDefault(node.name(), 0.0))
                 .getFirst();
+    }
+
+    /** Returns an empty string if the group has no such replica. */
+    private String findGroupNode(int stage, int partition, int chainIndex) {
+        List<String> replicas = group.isEmpty() ? List.of() : group.get(stage).get(partition);
+        return chainIndex < replicas.size() ? replicas.get(chainIndex) : "";
     }
 
     private int countEarlierFragments() {

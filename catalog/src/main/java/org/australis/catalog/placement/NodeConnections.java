@@ -1,6 +1,7 @@
 package org.australis.catalog.placement;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,12 +36,16 @@ final class NodeConnections {
     private final ClusterConfig config;
     private final CatalogSnapshot snapshot;
     private final Map<String, Set<String>> peersByNode = new HashMap<>();
+    private final QueryGroups groups;
 
     NodeConnections(ClusterConfig config, CatalogSnapshot snapshot) {
         this.config = config;
         this.snapshot = snapshot;
+        groups = new QueryGroups(config);
         Map<List<@Nullable Object>, ScanStreams> streamsByPredicate = new HashMap<>();
-        for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
+        for (QueryEntry query : snapshot.list(QueryEntry.KIND).stream()
+                .sorted(Comparator.comparingLong(QueryEntry::id))
+                .toList()) {
             if (!query.dropped()) {
                 List<ScanStreams> inputs = query.plan().scans().stream()
                         .map(scan -> streamsByPredicate.computeIfAbsent(
@@ -48,6 +53,7 @@ final class NodeConnections {
                                 _ -> ScanStreams.resolve(scan, snapshot)))
                         .toList();
                 addQuery(
+                        query.maxDelayNanos(),
                         query.plan(),
                         listScanNodes(query.id(), query.plan(), inputs),
                         query.stages().stream()
@@ -107,7 +113,16 @@ final class NodeConnections {
         return CHAIN_NODE_LOAD * Math.max(0, Math.min(nodeCount, regionNodes.size()) - activeCount);
     }
 
-    void addQuery(QueryPlan plan, List<List<String>> nodesByScan, List<List<List<String>>> replicasByStage) {
+    QueryGroups getGroups() {
+        return groups;
+    }
+
+    void addQuery(
+            long maxDelayNanos,
+            QueryPlan plan,
+            List<List<String>> nodesByScan,
+            List<List<List<String>>> replicasByStage) {
+        groups.addQuery(maxDelayNanos, plan, nodesByScan, replicasByStage);
         for (int stage = 0; stage < replicasByStage.size(); stage++) {
             Set<String> peers = listPeers(plan, stage, nodesByScan, replicasByStage);
             replicasByStage.get(stage).stream()

@@ -81,7 +81,7 @@ public final class QueryPlacer {
                 .mapToObj(scan -> new ScanAssignment(budget.getScanDeadlineNanos(scan, maxDelayNanos), Long.MAX_VALUE))
                 .toList();
         loads.addQuery(plan, stages);
-        connections.addQuery(plan, nodesByScan, replicasByStage);
+        connections.addQuery(maxDelayNanos, plan, nodesByScan, replicasByStage);
         return new Assignment(scans, stages);
     }
 

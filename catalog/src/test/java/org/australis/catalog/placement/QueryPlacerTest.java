@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
@@ -27,6 +28,7 @@ import org.australis.engine.plan.ScalarFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryPlacerTest {
@@ -159,9 +161,23 @@ class QueryPlacerTest {
             }
         }
         // The 400 replicas that read 12 regions each need 12 connections per node, not per replica.
-        assertThat(scanConsumers).hasSizeBetween(24, 60);
-        // The total is 2,020, which is 56 for each of 36 nodes. A node takes 36 more before 12 new connections pay.
-        assertThat(Collections.max(loadsByNode.values())).isLessThanOrEqualTo(nodesPerRegion == 3 ? 56 + 36 : 56);
+        assertThat(scanConsumers).hasSizeBetween(20, 30);
+        // The total is 2,020, which is 56 for each of 36 nodes. A node takes 36 more, and one last replica, before 12
+        // new connections pay. Where idle nodes remain, only a group fills a node.
+        assertThat(Collections.max(loadsByNode.values())).isLessThanOrEqualTo(nodesPerRegion == 3 ? 56 + 36 + 4 : 76);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Placement.class)
+    void queriesOfOneBoundAndShapeShareTheirNodesUntilOneIsFull(Placement placement) {
+        QueryPlacer placer = ring.createPlacer();
+        QueryPlan plan = createPlan(placement == Placement.FUSED ? 1 : 8, 1, null);
+        List<List<String>> nodesByQuery = IntStream.range(0, 20)
+                .mapToObj(_ -> listNodes(ring.placeQuery(placer, plan, createOptions(placement)), 1))
+                .toList();
+        assertThat(nodesByQuery.subList(0, 19)).containsOnly(nodesByQuery.getFirst());
+        assertThat(nodesByQuery.getLast().getFirst())
+                .isNotEqualTo(nodesByQuery.getFirst().getFirst());
     }
 
     @Test
