@@ -166,7 +166,7 @@ final class NettyEventLoop implements Scheduler {
         networkEvents.add(event);
     }
 
-    /** Polls without pauses for a moment, because a large transfer takes many polls. */
+    /** Polls without pauses for a moment, because a large transfer or a queue of connections takes many polls. */
     void suspendCoalescing() {
         coalescingResumeNanos = clock.monotonicNanos() + 4 * MIN_WAKE_UP_INTERVAL_NANOS;
     }

@@ -146,6 +146,8 @@ final class TcpTransport implements Transport {
                 .channel(NettyTransports.getServerSocketChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(createInitializer(channel -> {
+                    // A poll accepts only one connection, so pauses between polls would limit their rate.
+                    loop.suspendCoalescing();
                     if (!limiter.tryAdmit(channel)) {
                         return;
                     }
