@@ -31,6 +31,9 @@ final class WriteQueue implements AutoCloseable {
     /** The period of retries and of measuring free space, and the longest delay of a write that nobody waits for. */
     private static final long POLL_NANOS = 100 * Timestamps.MILLISECOND;
 
+    /** A writer that has had no operation for this long measures the free space only this often. */
+    private static final long IDLE_NANOS = 10 * POLL_NANOS;
+
     private record Operation(long offset, Runnable action) {}
 
     private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
@@ -51,6 +54,7 @@ final class WriteQueue implements AutoCloseable {
 
     private volatile @Nullable Thread waiter;
     private volatile boolean closing;
+    private volatile boolean isIdle;
 
     WriteQueue(String name, Clock clock, Consumer<Throwable> failureHandler) {
         this.clock = clock;
@@ -78,6 +82,9 @@ final class WriteQueue implements AutoCloseable {
     long submit(int byteCount, Runnable action) {
         long offset = submittedOffset.addAndGet((long) byteCount + OPERATION_OVERHEAD_BYTES);
         operations.add(new Operation(offset, action));
+        if (isIdle) {
+            wakeWriter();
+        }
         return offset;
     }
 
@@ -158,6 +165,7 @@ final class WriteQueue implements AutoCloseable {
     }
 
     private void runUntilClosed() {
+        long lastOperationNanos = clock.monotonicNanos();
         try {
             while (!closing || !operations.isEmpty()) {
                 for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
@@ -166,13 +174,16 @@ final class WriteQueue implements AutoCloseable {
                 if (clock.monotonicNanos() - nextMeasurementNanos >= 0) {
                     measureUsableBytes();
                 }
+                // It is set before the queue is read, so that a later submission sees it.
+                isIdle = clock.monotonicNanos() - lastOperationNanos > IDLE_NANOS;
                 Operation operation = operations.peek();
+                lastOperationNanos = operation == null ? lastOperationNanos : clock.monotonicNanos();
                 if (operation != null && tryOperation(operation)) {
                     operations.remove();
                 } else if (operation != null && closing) {
                     return;
                 } else if (!closing) {
-                    LockSupport.parkNanos(POLL_NANOS);
+                    LockSupport.parkNanos(isIdle && operation == null ? IDLE_NANOS : POLL_NANOS);
                 }
             }
         } catch (RuntimeException | Error fatalError) {
