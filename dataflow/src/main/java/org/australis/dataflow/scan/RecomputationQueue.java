@@ -32,7 +32,7 @@ final class RecomputationQueue {
     private final ReplayGate gate;
     private final int blockRowCount;
     private final RecomputedBuckets<RunningScan> buckets;
-    /** For each scan with several outputs that has a running step, the recomputations that may need no step after it. */
+    /** For each scan that has a running step, the recomputations that may need no step after it. */
     private final Map<RunningScan, List<Entry>> waitersByScan = new HashMap<>();
 
     private final PriorityQueue<Entry> entries =
@@ -132,9 +132,7 @@ final class RecomputationQueue {
         });
         runningStepCount++;
         stepCounts.merge(block, 1, Integer::sum);
-        if (scan.countOutputs() > 1) {
-            waitersByScan.put(scan, new ArrayList<>());
-        }
+        waitersByScan.put(scan, new ArrayList<>());
         return true;
     }
 
