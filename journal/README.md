@@ -35,6 +35,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [fork-and-rejoin](fork-and-rejoin.md) | A forked table is read once |
 | [freshness-check](freshness-check.md) | Checking freshness |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
+| [groups](groups.md) | Groups share nodes and wake-ups |
 | [highest-rate](highest-rate.md) | The highest rate of one machine |
 | [independent-check](independent-check.md) | Independent check of the promises |
 | [ingest-commit-rule](ingest-commit-rule.md) | When input may become stable |
@@ -49,6 +50,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [interval-join](interval-join.md) | Interval join |
 | [kafka](kafka.md) | Kafka |
 | [live-input](live-input.md) | Live input |
+| [long-lookbacks](long-lookbacks.md) | A correction that cannot end gives up its tentative lane |
 | [lost-files](lost-files.md) | A lost Raft log, chunk or spool file |
 | [lost-regions](lost-regions.md) | Replacing the replicas of a lost region |
 | [memory-quotas](memory-quotas.md) | Memory quotas |
@@ -57,6 +59,7 @@ One file per design decision: the problem, the options, the measurements and wha
 | [new-user-trial](new-user-trial.md) | New-user trial |
 | [node-heap](node-heap.md) | A node's heap of 256 MiB |
 | [node-operations](node-operations.md) | Draining, removing and restarting nodes |
+| [one-pass-revision](one-pass-revision.md) | A revision follows its changes in one pass |
 | [one-redo-per-fragment](one-redo-per-fragment.md) | One replica redoes, and its peers copy |
 | [operator-scaling](operator-scaling.md) | Cost of the operators at ten times the rows |
 | [operator-tuning](operator-tuning.md) | Tuning the operators |

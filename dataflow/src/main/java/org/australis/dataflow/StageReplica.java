@@ -169,7 +169,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                     fragment != null && fragment.isOutputSuspended()
                             ? describeOwnAbsence()
                             : Objects.requireNonNullElse(currentInputs.findStallCause(), stalledOn));
-            isBusy = fragment != null && fragment.isBusy();
+            isBusy = fragment != null && fragment.checkBusy();
             output.forEachBroadcaster(broadcaster -> broadcaster.setBusy(isBusy));
             checkUpstreams(currentInputs);
         }

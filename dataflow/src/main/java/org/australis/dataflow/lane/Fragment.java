@@ -40,6 +40,7 @@ public final class Fragment {
     private final Reviser reviser;
     private final WakeupTimer revisionTimer;
     private final SUnion.Listener listener = new UnionListener();
+
     private boolean closed;
 
     public Fragment(
@@ -98,9 +99,11 @@ public final class Fragment {
         return !runner.isIdle(lanes.getStableLane());
     }
 
-    /** Returns whether this fragment or one before it {@link #isOverloaded}. */
-    public boolean isBusy() {
-        return union.getInput().hasBusyProducer() || isOverloaded();
+    /** Returns whether this fragment or one before it {@link #isOverloaded}. Call it regularly, since revisions depend on it. */
+    public boolean checkBusy() {
+        boolean isBusy = union.getInput().hasBusyProducer() || isOverloaded();
+        reviser.recordBusy(isBusy, environment.clock().monotonicNanos());
+        return isBusy;
     }
 
     /** Returns whether live input is older than half of the deadline, and waits only for processing time. */
@@ -135,10 +138,10 @@ public final class Fragment {
 
     /** Returns the time before which no lane reads input. */
     public long getOldestCursor() {
-        Reviser.Revision revision = reviser.getRevision();
+        Revision revision = reviser.getRevision();
         long cursor = revision == null
                 ? lanes.getStableLane().getCursor()
-                : Math.min(lanes.getStableLane().getCursor(), revision.lane().getCursor());
+                : Math.min(lanes.getStableLane().getCursor(), revision.getLane().getCursor());
         return Math.min(cursor, lanes.getLiveLane().getCursor());
     }
 
@@ -195,11 +198,11 @@ public final class Fragment {
 
     /** A revision of backlog that has reached live input could never catch up with the tentative lane in the background. */
     private boolean hasRevision(boolean isLive) {
-        Reviser.Revision revision = reviser.getRevision();
+        Revision revision = reviser.getRevision();
         return revision != null
                 && isLive
                         == (revision.isLive()
-                                || revision.lane().getCursor()
+                                || revision.getLane().getCursor()
                                         >= lanes.getLiveInput().getLiveFrom());
     }
 
@@ -213,7 +216,7 @@ public final class Fragment {
                 return Work.CONFIRM;
             }
             Work work = lanes.findLiveWork();
-            work = work == null && hasRevision(true) ? Work.REVISION : work;
+            work = work == null && hasRevision(true) && !isRevisionWaiting() ? Work.REVISION : work;
             return work != null && (work == Work.FORK ? lanes.canFork() : runner.isIdle(getLane(work))) ? work : null;
         }
 
@@ -264,7 +267,7 @@ public final class Fragment {
                         scheduleRevisionCheck();
                     }
                     case TENTATIVE -> {
-                        if (!lanes.trySkipToLiveEdge()) {
+                        if (!lanes.trySkipToLiveEdge() && !lanes.tryCatchUpInOrder()) {
                             laneListener.startStep(backgroundSlot);
                         }
                     }
@@ -291,9 +294,7 @@ public final class Fragment {
         LaneListener(Work work, Lane lane) {
             this.work = work;
             this.lane = lane;
-            originNanos = work == Work.REVISION
-                    ? Objects.requireNonNull(reviser.getRevision()).originNanos()
-                    : timeline.findOrigin(lane.getOutputFrontier());
+            originNanos = timeline.findOrigin(lane.getOutputFrontier());
         }
 
         void startStep(WorkerSlots.@Nullable Slot backgroundSlot) {
@@ -305,7 +306,7 @@ public final class Fragment {
             long limit = switch (work) {
                 case STABLE -> Math.min(lanes.findStableStepLimit(), spanEnd);
                 case TENTATIVE -> Math.min(union.getTentativeFrontier(), spanEnd);
-                default -> findRevisionLimit();
+                default -> Math.min(findRevisionLimit(), getRevision().isLive() ? spanEnd : Timestamps.END);
             };
             limit = backlog == Backlog.SKIP ? union.getTurns().alignStepLimit(lane.getOutputFrontier(), limit) : limit;
             long stableFrontier = work == Work.STABLE ? union.getStableFrontier() : Timestamps.BEGINNING;
@@ -318,7 +319,15 @@ public final class Fragment {
         public void onOutput(@Nullable EncodedBucket bucket) {
             long now = environment.clock().monotonicNanos();
             if (bucket != null) {
-                output.emit(bucket, originNanos, work == Work.REVISION);
+                output.emit(
+                        bucket,
+                        work == Work.REVISION
+                                ? getRevision()
+                                        .takeOriginNanos(
+                                                bucket.bucket().from(),
+                                                bucket.bucket().to())
+                                : originNanos,
+                        work == Work.REVISION);
             }
             if (work == Work.STABLE) {
                 lanes.onStableAdvance();
@@ -359,24 +368,40 @@ public final class Fragment {
         return switch (work) {
             case STABLE, CONFIRM, FORK -> lanes.getStableLane();
             case TENTATIVE -> lanes.getLiveLane();
-            case REVISION -> Objects.requireNonNull(reviser.getRevision()).lane();
+            case REVISION -> getRevision().getLane();
         };
+    }
+
+    private Revision getRevision() {
+        return Objects.requireNonNull(reviser.getRevision());
     }
 
     private long findRevisionLimit() {
         return Math.min(
-                Objects.requireNonNull(reviser.getRevision()).end(),
+                getRevision().findLimit(environment.clock().monotonicNanos()),
                 lanes.getLiveLane().getOutputFrontier());
     }
 
-    /** Ends the revision if it has reached its limit, and returns whether so. */
+    private boolean hasRevisionReached(long time) {
+        return getRevision().getLane().hasUsableState()
+                && getRevision().getLane().getCursor() >= time;
+    }
+
+    private boolean isRevisionFinished() {
+        return hasRevisionReached(
+                Math.min(getRevision().getEnd(), lanes.getLiveLane().getOutputFrontier()));
+    }
+
+    private boolean isRevisionWaiting() {
+        return hasRevisionReached(findRevisionLimit()) && !isRevisionFinished();
+    }
+
+    /** Ends the revision if it has reached its end or the tentative lane, and returns whether so. */
     private boolean finishRevision() {
-        Reviser.Revision revision = Objects.requireNonNull(reviser.getRevision());
-        Lane lane = revision.lane();
-        boolean isFinished = lane.getOutputFrontier() >= findRevisionLimit();
+        boolean isFinished = isRevisionFinished();
         if (isFinished) {
-            if (lane.getOutputFrontier() == lanes.getLiveLane().getOutputFrontier()) {
-                lanes.adoptRevision(revision);
+            if (getRevision().getLane().getCursor() == lanes.getLiveLane().getOutputFrontier()) {
+                lanes.adoptRevision(getRevision());
             }
             reviser.finishRevision(environment.clock().monotonicNanos());
         }
@@ -384,19 +409,20 @@ public final class Fragment {
         return isFinished;
     }
 
-    /** A live change is due at a known time, but the stable lane can become blocked at any. */
     private void scheduleRevisionCheck() {
-        if (reviser.hasPendingChanges()) {
-            revisionTimer.requestWakeup(Math.min(
-                    hasLiveRevision() ? Long.MAX_VALUE : reviser.findLiveDueNanos(),
-                    environment.clock().monotonicNanos()
-                            + environment.timeouts().heartbeatIntervalNanos()));
+        if (reviser.isLiveRevisionDue(environment.clock().monotonicNanos())) {
+            revisionTimer.requestWakeup(environment.clock().monotonicNanos());
         }
+        scheduleRevisionRetry();
     }
 
-    private boolean hasLiveRevision() {
-        Reviser.Revision revision = reviser.getRevision();
-        return revision != null && revision.isLive();
+    /** A live change is due at a known time, but the stable lane can become blocked at any. */
+    private void scheduleRevisionRetry() {
+        long now = environment.clock().monotonicNanos();
+        if (reviser.hasPendingChanges()) {
+            revisionTimer.requestWakeup(Math.min(
+                    reviser.findNextDueNanos(now), now + environment.timeouts().heartbeatIntervalNanos()));
+        }
     }
 
     private void startDueRevision() {
@@ -404,11 +430,12 @@ public final class Fragment {
             return;
         }
         long now = environment.clock().monotonicNanos();
-        boolean isPostponed = reviser.hasPendingChanges() && isBusy();
+        boolean isPostponed = reviser.hasPendingChanges() && checkBusy();
+
         if (reviser.hasPendingChanges()) {
             reviser.expireChanges(
                     now, union.getStableFrontier(), lanes.getStableLane().getOutputFrontier());
-            Reviser.Revision previous = reviser.getRevision();
+            Revision previous = reviser.getRevision();
             if (!isPostponed) {
                 reviser.startDueRevision(
                         now,
@@ -417,11 +444,9 @@ public final class Fragment {
                         lanes::tryBranch);
             }
             if (previous != null && !previous.equals(reviser.getRevision())) {
-                runner.abandonStep(previous.lane());
+                runner.abandonStep(previous.getLane());
             }
-            // A due revision that has not started is tried again after each step, and at this interval.
-            revisionTimer.requestWakeup(reviser.findLiveDueNanos() > now ? reviser.findLiveDueNanos() : Long.MAX_VALUE);
-            revisionTimer.requestWakeup(now + environment.timeouts().heartbeatIntervalNanos());
+            scheduleRevisionRetry();
         }
         scheduleWork();
     }

@@ -38,6 +38,7 @@ final class Lanes {
     private final LiveInput liveInput;
     private final StepRunner runner;
     private final Reviser reviser;
+    private final CatchUpMonitor catchUp;
     private final List<Runnable> stateWaiters = new ArrayList<>();
     private Lane stableLane;
     private @Nullable Lane tentativeLane;
@@ -67,6 +68,7 @@ final class Lanes {
         this.runner = runner;
         this.reviser = reviser;
         timeline = union.getTimeline();
+        catchUp = new CatchUpMonitor(environment.timeouts());
         liveInput = new LiveInput(environment.clock(), program, union);
         lateness = new LatenessDetector(environment.clock(), timeline);
         unconfirmed = new UnconfirmedOutput(program);
@@ -95,11 +97,11 @@ final class Lanes {
     }
 
     /** Continues with a revision that has caught up with the tentative lane. */
-    void adoptRevision(Reviser.Revision revision) {
+    void adoptRevision(Revision revision) {
         // The earlier output proves nothing about the state of this lane.
-        unconfirmed.recordChange(revision.change().from(), revision.lane().getOutputFrontier());
+        unconfirmed.recordChange(revision.getFrom(), revision.getLane().getOutputFrontier());
         runner.abandonStep(getLiveLane());
-        tentativeLane = revision.lane();
+        tentativeLane = revision.getLane();
     }
 
     /** Returns whether the tentative lane can be forked now. */
@@ -197,12 +199,13 @@ final class Lanes {
 
     void discardTentativeLane() {
         runner.abandonStep(getLiveLane());
-        Reviser.Revision revision = reviser.getRevision();
+        Revision revision = reviser.getRevision();
         if (revision != null) {
-            runner.abandonStep(revision.lane());
+            runner.abandonStep(revision.getLane());
         }
         tentativeLane = null;
         isSkipping = false;
+        catchUp.reset();
         unconfirmed = new UnconfirmedOutput(program);
         reviser.clear();
     }
@@ -228,6 +231,25 @@ final class Lanes {
         }
 
         lane.skipOutputTo(edge);
+        return true;
+    }
+
+    /** Gives the tentative lane's processing time to a stable lane that would otherwise never reach it. The output is then late. */
+    boolean tryCatchUpInOrder() {
+        long frontier = stableLane.getOutputFrontier();
+        if (!liveInput.isWithinLookback(frontier)
+                || !canStepStableLane()
+                || getLiveLane().lacksCurrentInput()) {
+            catchUp.reset();
+            return false;
+        }
+        if (!catchUp.isDiverging(
+                environment.clock().monotonicNanos(),
+                Timestamps.subtract(getLiveLane().getOutputFrontier(), frontier),
+                runner.getLiveStepNanos())) {
+            return false;
+        }
+        discardTentativeLane();
         return true;
     }
 

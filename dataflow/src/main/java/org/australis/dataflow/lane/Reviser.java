@@ -7,32 +7,24 @@ import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.lane.Revision.Change;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which tentative output is computed again after input has changed behind the tentative lane. One revision runs at a time.
  *
  * <table>
- * <caption>When a change is revised</caption>
- * <tr><th>Its input was sent<th>Revision
- * <tr><td>recently<td>At the deadline of its span, so inputs that return together cost one. It preempts any other.
- * <tr><td>longer ago, or the revision could not start in time<td>Only if a fault blocks the stable lane, once the changes have ended
+ *   <caption>When a change is revised</caption>
+ *   <tr><th>Its input was sent<th>Revision
+ *   <tr><td>recently<td>At the deadline of its span, so inputs that return together cost one. It preempts any other.
+ *   <tr><td>longer ago, or the revision could not start in time<td>Only if a fault blocks the stable lane, once the changes have ended
  * </table>
+ *
+ * <p>Invariant: without such a fault, output is revised a second time only for input that has met its deadline, and never in an overload.
  */
 final class Reviser {
     /** After a live revision, the next waits this many times as long as it took. */
     private static final int PAUSE_FACTOR = 4;
-
-    /**
-     * A lane that recomputes the output that the input span {@code change} affects, which ends at {@code end}.
-     *
-     * @param originNanos when the newest changed input was sent, or {@link OriginTimeline#NO_ORIGIN} for backlog
-     */
-    record Revision(Lane lane, Span change, long end, long originNanos, long startNanos) {
-        boolean isLive() {
-            return originNanos != OriginTimeline.NO_ORIGIN;
-        }
-    }
 
     /** Creates the lane of a revision. */
     interface Brancher {
@@ -41,16 +33,29 @@ final class Reviser {
         Lane tryBranch(Lane base, long outputFrom);
     }
 
-    private record LiveChange(Span span, long originNanos, long dueNanos) {}
+    /** @param isOnTime whether it has arrived by its own deadline, and so justifies a second revision */
+    private record LiveChange(Change change, long dueNanos, boolean isOnTime) {}
 
     private final long lookback;
+
     private final OriginTimeline timeline;
     private final List<LiveChange> liveChanges = new ArrayList<>();
     private final SpanSet backlogChanges = new SpanSet();
     private final LaneSnapshots snapshots;
     private @Nullable Revision revision;
+
+    /** The end of the newest output of any revision. */
+    private long revisedEnd = Timestamps.BEGINNING;
+
     private long liveDueNanos = Long.MAX_VALUE;
+    private long lastLiveChangeNanos;
     private long backlogDueNanos;
+    private long busySinceNanos = Long.MAX_VALUE;
+    private long lastOverloadNanos = Long.MIN_VALUE / 2;
+
+    /** When the live revision started, until it first reaches its limit. */
+    private long passStartNanos = Long.MAX_VALUE;
+
     private long pauseEndNanos = Long.MIN_VALUE;
 
     Reviser(long lookback, OriginTimeline timeline) {
@@ -73,21 +78,44 @@ final class Reviser {
             backlogChanges.add(span.from(), recentFrom);
             backlogDueNanos = now + timeline.getDeadlineNanos() / 2;
         }
-        if (recentFrom < span.to()) {
+        long pendingEnd = span.to();
+        if (revision != null && revision.isLive() && recentFrom <= revision.getEnd()) {
+            pendingEnd = Math.clamp(revision.getLane().getReadFrontier(), recentFrom, span.to());
+            if (pendingEnd < span.to()) {
+                revision.addChange(new Change(new Span(pendingEnd, span.to()), origin), now);
+            }
+        }
+        if (recentFrom < pendingEnd) {
             long spanOrigin = timeline.findOrigin(recentFrom);
-            long dueNanos = spanOrigin == OriginTimeline.NO_ORIGIN ? now : spanOrigin + timeline.getDeadlineNanos();
-            liveChanges.add(new LiveChange(new Span(recentFrom, span.to()), origin, dueNanos));
-            liveDueNanos = Math.min(liveDueNanos, dueNanos);
+            lastLiveChangeNanos = now;
+            addLiveChange(new LiveChange(
+                    new Change(new Span(recentFrom, pendingEnd), origin),
+                    spanOrigin == OriginTimeline.NO_ORIGIN ? now : spanOrigin + timeline.getDeadlineNanos(),
+                    originNanos >= now - timeline.getDeadlineNanos() * 5 / 4));
         }
     }
 
-    boolean hasPendingChanges() {
-        return !liveChanges.isEmpty() || !backlogChanges.isEmpty();
+    /** A fragment is also busy for a moment when a deadline releases held input. Only a longer time is an overload. */
+    void recordBusy(boolean isBusy, long now) {
+        busySinceNanos = isBusy ? Math.min(busySinceNanos, now) : Long.MAX_VALUE;
+        lastOverloadNanos = busySinceNanos < now - timeline.getDeadlineNanos() / 8 ? now : lastOverloadNanos;
     }
 
-    /** Returns when the next live revision may start, or {@code Long.MAX_VALUE} if there is no live change. */
-    long findLiveDueNanos() {
-        return Math.max(liveDueNanos, pauseEndNanos);
+    /** Returns whether changes wait for a revision, or a revision waits for changes. */
+    boolean hasPendingChanges() {
+        return !liveChanges.isEmpty() || !backlogChanges.isEmpty() || (revision != null && revision.isLive());
+    }
+
+    /** Returns the first time after {@code now} at which a live revision may start or continue, or {@code Long.MAX_VALUE}. */
+    long findNextDueNanos(long now) {
+        long startNanos = findLiveDueNanos();
+        long limitNanos = revision == null ? Long.MAX_VALUE : revision.findNextLimitNanos();
+        return Math.min(startNanos > now ? startNanos : Long.MAX_VALUE, limitNanos > now ? limitNanos : Long.MAX_VALUE);
+    }
+
+    /** Returns whether {@link #startDueRevision} would start a live revision. */
+    boolean isLiveRevisionDue(long now) {
+        return now >= findLiveDueNanos() && passStartNanos == Long.MAX_VALUE;
     }
 
     @Nullable
@@ -97,20 +125,23 @@ final class Reviser {
 
     /** Records that the tentative lane or the revision's lane has made a step. */
     void recordStep(Lane lane, long now) {
-        if (revision == null && liveChanges.isEmpty()) {
-            snapshots.offerLane(lane, now, false);
-        } else if (revision != null
-                && revision.lane().equals(lane)
-                && lane.getCursor() == revision.change().from()) {
-            snapshots.offerLane(lane, now, true);
+        if (revision == null) {
+            if (liveChanges.isEmpty()) {
+                snapshots.offerLane(lane, now, false);
+            }
+        } else if (revision.getLane().equals(lane)) {
+            revisedEnd = lane.hasUsableState() ? Math.max(revisedEnd, lane.getCursor()) : revisedEnd;
+            if (revision.isLive() || lane.getCursor() == revision.getFrom()) {
+                snapshots.offerLane(lane, now, lane.getCursor() == revision.getFrom());
+            }
+            if (lane.hasUsableState() && lane.getCursor() >= revision.findLimit(now)) {
+                finishPass(now);
+            }
         }
     }
 
     void finishRevision(long now) {
-        if (revision != null && revision.isLive()) {
-            pauseEndNanos =
-                    now + Math.min(PAUSE_FACTOR * (now - revision.startNanos()), timeline.getDeadlineNanos() / 2);
-        }
+        finishPass(now);
         revision = null;
     }
 
@@ -119,6 +150,8 @@ final class Reviser {
         clearLiveChanges();
         backlogChanges.remove(Timestamps.BEGINNING, Timestamps.END);
         revision = null;
+        revisedEnd = Timestamps.BEGINNING;
+        passStartNanos = Long.MAX_VALUE;
     }
 
     /** Turns live changes into backlog once they are too old, or affect only output whose input is stable. */
@@ -126,12 +159,15 @@ final class Reviser {
         long settledEnd = Timestamps.subtract(stableInputFrontier, lookback);
         List<LiveChange> changes = List.copyOf(liveChanges);
         clearLiveChanges();
-        for (LiveChange change : changes) {
-            if (change.originNanos() <= findExpiredOrigin(now) || change.span().to() <= settledEnd) {
-                backlogChanges.add(change.span().from(), change.span().to());
+        for (LiveChange live : changes) {
+            Span span = live.change().span();
+            long originNanos = live.change().originNanos();
+            if (originNanos <= findExpiredOrigin(now)
+                    || span.to() <= settledEnd
+                    || (!mayRepeat(live, now) && Timestamps.add(span.to(), lookback) <= revisedEnd)) {
+                backlogChanges.add(span.from(), span.to());
             } else {
-                liveChanges.add(change);
-                liveDueNanos = Math.min(liveDueNanos, change.dueNanos());
+                addLiveChange(live);
             }
         }
         backlogChanges.remove(Timestamps.BEGINNING, Timestamps.subtract(stableOutputFrontier, lookback));
@@ -139,51 +175,100 @@ final class Reviser {
 
     /** Starts the most urgent revision that is due, if there is one. */
     void startDueRevision(long now, Lane stableLane, BooleanSupplier isBlockedByFault, Brancher brancher) {
-        if (now >= findLiveDueNanos() && (revision == null || !revision.isLive())) {
-            long from = Timestamps.END;
-            long to = Timestamps.BEGINNING;
-            long originNanos = OriginTimeline.NO_ORIGIN;
-            for (LiveChange change : liveChanges) {
-                from = Math.min(from, change.span().from());
-                to = Math.max(to, change.span().to());
-                originNanos = Math.max(originNanos, change.originNanos());
-            }
-            if (tryStart(new Span(from, to), originNanos, now, stableLane, brancher)) {
-                clearLiveChanges();
-            }
+        if (isLiveRevisionDue(now)) {
+            startLiveRevision(now, stableLane, brancher);
             return;
         }
         Span last = backlogChanges.findLast();
-        if (last != null && revision == null && now >= backlogDueNanos && isBlockedByFault.getAsBoolean()) {
+        if (last != null
+                && revision == null
+                && now >= backlogDueNanos
+                && !wasOverloaded(now)
+                && isBlockedByFault.getAsBoolean()) {
             // Changes that are less than a lookback apart would otherwise have their common output computed twice.
             long from = last.from();
             for (Span earlier : backlogChanges.toList().reversed()) {
                 from = Timestamps.add(earlier.to(), lookback) >= from ? earlier.from() : from;
             }
-            tryStart(new Span(from, last.to()), OriginTimeline.NO_ORIGIN, now, stableLane, brancher);
+            Lane lane = tryBranch(from, from, stableLane, brancher);
+            if (lane != null) {
+                backlogChanges.remove(from, last.to());
+                revision = new Revision(
+                        lane,
+                        timeline,
+                        lookback,
+                        List.of(new Change(new Span(from, last.to()), OriginTimeline.NO_ORIGIN)),
+                        now);
+            }
         }
     }
 
-    private boolean tryStart(Span change, long originNanos, long now, Lane stableLane, Brancher brancher) {
-        Lane lane = brancher.tryBranch(
-                snapshots.rollBackTo(change.from(), stableLane),
-                Math.max(change.from(), stableLane.getOutputFrontier()));
+    private void startLiveRevision(long now, Lane stableLane, Brancher brancher) {
+        List<Change> changes = new ArrayList<>();
+        long from = Timestamps.END;
+        long to = Timestamps.BEGINNING;
+        long outputFrom =
+                revision != null && revision.isLive() ? revision.getLane().getOutputFrontier() : Timestamps.END;
+        for (LiveChange live : liveChanges) {
+            Span span = live.change().span();
+            changes.add(live.change());
+            from = Math.min(from, span.from());
+            to = Math.max(to, span.to());
+            outputFrom = Math.min(outputFrom, !mayRepeat(live, now) ? Math.max(span.from(), revisedEnd) : span.from());
+        }
+        Lane lane = tryBranch(Math.min(from, outputFrom), outputFrom, stableLane, brancher);
         if (lane == null) {
-            return false;
+            return;
         }
-        if (revision != null) {
-            Span preempted = revision.change();
-            backlogChanges.add(
-                    Math.clamp(revision.lane().getOutputFrontier(), preempted.from(), preempted.to() - 1),
-                    preempted.to());
+        if (revision != null && revision.isLive()) {
+            changes.addAll(revision.listRemainingChanges());
+        } else if (revision != null) {
+            revision.listRemainingChanges()
+                    .forEach(change -> backlogChanges.add(
+                            change.span().from(), change.span().to()));
         }
-        backlogChanges.remove(change.from(), change.to());
-        revision = new Revision(lane, change, Timestamps.add(change.to(), lookback), originNanos, now);
-        return true;
+        if (outputFrom < to) {
+            backlogChanges.remove(outputFrom, to);
+        }
+        if (from < outputFrom) {
+            backlogChanges.add(from, Math.min(to, outputFrom));
+        }
+        revision = new Revision(lane, timeline, lookback, changes, lastLiveChangeNanos);
+        passStartNanos = lane.hasUsableState() && lane.getCursor() >= revision.findLimit(now) ? Long.MAX_VALUE : now;
+        clearLiveChanges();
+    }
+
+    private @Nullable Lane tryBranch(long changeFrom, long outputFrom, Lane stableLane, Brancher brancher) {
+        return brancher.tryBranch(
+                snapshots.rollBackTo(changeFrom, stableLane), Math.max(outputFrom, stableLane.getOutputFrontier()));
+    }
+
+    private void finishPass(long now) {
+        if (passStartNanos != Long.MAX_VALUE) {
+            pauseEndNanos = now + Math.min(PAUSE_FACTOR * (now - passStartNanos), timeline.getDeadlineNanos() / 2);
+            passStartNanos = Long.MAX_VALUE;
+        }
+    }
+
+    private boolean mayRepeat(LiveChange change, long now) {
+        return change.isOnTime() && !wasOverloaded(now);
+    }
+
+    private boolean wasOverloaded(long now) {
+        return now - lastOverloadNanos < timeline.getRecentNanos();
+    }
+
+    private long findLiveDueNanos() {
+        return Math.max(liveDueNanos, pauseEndNanos);
     }
 
     private long findExpiredOrigin(long now) {
         return now - timeline.getRecentNanos();
+    }
+
+    private void addLiveChange(LiveChange change) {
+        liveChanges.add(change);
+        liveDueNanos = Math.min(liveDueNanos, change.dueNanos());
     }
 
     private void clearLiveChanges() {

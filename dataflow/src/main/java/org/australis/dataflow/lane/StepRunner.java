@@ -67,6 +67,7 @@ final class StepRunner {
     private final CostEstimator liveCost = new CostEstimator();
     private final CostEstimator backgroundCost = new CostEstimator();
     private final List<Run> workerRuns = new ArrayList<>(2);
+    private long liveStepNanos;
 
     /** {@code idleListener} runs after each step that {@link #runStep} has left to a worker. */
     StepRunner(Environment environment, StepResources resources, Runnable idleListener) {
@@ -88,6 +89,11 @@ final class StepRunner {
     /** Returns whether no step uses the lane's program. Only then may the lane be run, changed or forked. */
     boolean isIdle(Lane lane) {
         return findRun(lane) == null;
+    }
+
+    /** Returns the total time from the start to the end of the finished live steps. */
+    long getLiveStepNanos() {
+        return liveStepNanos;
     }
 
     /** Returns for how long the lane has not been idle, or 0. */
@@ -182,6 +188,7 @@ final class StepRunner {
                 return;
             }
             run.cost.recordStep(run.step.getRowCount(), result.durationNanos());
+            liveStepNanos += run.cost.equals(liveCost) ? environment.clock().monotonicNanos() - run.startNanos : 0;
             run.step.advanceLane();
             run.listener.onOutput(result.output());
         } catch (RuntimeException exception) {

@@ -117,10 +117,6 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         return partitions.isHistoryComplete(input.getKey().partition());
     }
 
-    int countOutputs() {
-        return broadcasters.size();
-    }
-
     /** As of the last {@link #poll}. */
     boolean isBusy() {
         return isBusy;
@@ -141,7 +137,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     /** Polls the fragment, and publishes the stall if a silence has begun or ended. */
     void poll() {
         fragment.poll();
-        isBusy = isRunning() && fragment.isBusy();
+        isBusy = isRunning() && fragment.checkBusy();
         broadcasters.forEach(broadcaster -> broadcaster.setBusy(isBusy));
         if (isSilent() != wasSilent) {
             publishStall();

@@ -289,6 +289,40 @@ class FragmentTest {
     }
 
     @Test
+    void channelThatLagsInSmallSegmentsCostsOneRevisionOfEachSpan() {
+        sendUntil(5, 0);
+        while (now < 20 * SECOND) {
+            world.runFor(TICK);
+            now += TICK;
+            channels.get(0).receive(now - TICK, now, true);
+            channels.get(1).receive(now - 5 * SECOND - TICK, now - 5 * SECOND, true);
+        }
+        for (int second = 2; second < 15; second++) {
+            int windowEnd = second;
+            assertThat(findEmissions(second).stream().map(emission -> getCount(emission, windowEnd)))
+                    .containsExactly(10L, 20L);
+            assertThat(findEmissions(second).getLast().timeNanos()).isLessThan((second + 5) * SECOND + 2 * TICK);
+        }
+    }
+
+    @Test
+    void inputThatHasMissedItsDeadlineCausesNoSecondRevision() {
+        sendUntil(9, 0);
+        sendUntil(10, 0, 1, 2);
+        channels.get(1).receive(8 * SECOND, 9 * SECOND, true);
+        sendUntil(12, 0, 1, 2);
+        channels.get(2).received.add(8 * SECOND, 9 * SECOND);
+        union.recordChange(new Span(8 * SECOND, 9 * SECOND), environment.clock().monotonicNanos() - 3 * SECOND);
+        sendUntil(15, 0, 1, 2);
+        assertThat(findEmissions(9).stream().map(emission -> getCount(emission, 9)))
+                .containsExactly(10L, 20L);
+
+        // Once a fault blocks the stable lane, the change is revised as backlog.
+        sendUntil(20, 0, 1);
+        assertThat(getCount(findEmissions(9).getLast(), 9)).isEqualTo(30);
+    }
+
+    @Test
     void waitsForABusyChannelBeyondTheDeadline() {
         sendUntil(2, 0, 1, 2);
         channels.get(2).isBusy = true;

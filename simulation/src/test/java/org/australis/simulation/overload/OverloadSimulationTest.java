@@ -13,12 +13,18 @@ class OverloadSimulationTest {
     @Test
     void clusterRecoversFromABurstWithinTheBudgetsOfTimeAndWork() {
         OverloadResult result = measureOverload(12, 70, Trigger.BURST);
-        assertThat(result.listViolations())
-                .extracting(Budget.Measurement::budget)
-                .isSubsetOf(Budget.SPAN_COMPUTATIONS);
+        assertThat(result.listViolations()).isEmpty();
         assertThat(result.utilization()).isCloseTo(0.7, within(0.03));
         // If work took no time, the backlog of 18 s would end within a second.
         assertThat(result.getMeasurement(Budget.RECOVERY_TIME).value()).isGreaterThan(5);
+    }
+
+    @Test
+    void queryWithAnUnboundedLookbackRecoversAlthoughTwoLanesExceedTheCapacity() {
+        assertThat(measureOverload(51, 70, Trigger.SPLIT)
+                        .getMeasurement(Budget.RECOVERY_TIME)
+                        .isExceeded())
+                .isFalse();
     }
 
     @ParameterizedTest

@@ -1,0 +1,47 @@
+package org.australis.dataflow.lane;
+
+import org.australis.core.io.Timeouts;
+
+/**
+ * Detects a correction that cannot end. With a lookback longer than the backlog no tentative output is confirmed, so each row is
+ * computed twice, which may exceed the spare processing time. See journal/long-lookbacks.md.
+ */
+final class CatchUpMonitor {
+    /** A tentative lane that takes less than this fraction of a core is not what keeps the stable lane behind. */
+    private static final int MIN_COST_DIVISOR = 25;
+
+    private static final int PERIOD_SESSION_TIMEOUT_COUNT = 3;
+
+    private final long periodNanos;
+    private long startNanos = Long.MAX_VALUE;
+    private long startLag;
+    private long startLiveStepNanos;
+
+    CatchUpMonitor(Timeouts timeouts) {
+        periodNanos = PERIOD_SESSION_TIMEOUT_COUNT * timeouts.sessionTimeoutNanos();
+    }
+
+    /** Records that the stable lane waits for input, or needs no catching up. */
+    void reset() {
+        startNanos = Long.MAX_VALUE;
+    }
+
+    /**
+     * Returns whether the stable lane has not gained on an expensive tentative lane for a whole period.
+     *
+     * @param lag the event time between the lanes
+     * @param liveStepNanos the total duration of the fragment's live steps
+     */
+    boolean isDiverging(long now, long lag, long liveStepNanos) {
+        if (startNanos != Long.MAX_VALUE && now - startNanos < periodNanos) {
+            return false;
+        }
+        boolean isDiverging = startNanos != Long.MAX_VALUE
+                && lag >= startLag
+                && (liveStepNanos - startLiveStepNanos) * MIN_COST_DIVISOR > now - startNanos;
+        startNanos = now;
+        startLag = lag;
+        startLiveStepNanos = liveStepNanos;
+        return isDiverging;
+    }
+}
