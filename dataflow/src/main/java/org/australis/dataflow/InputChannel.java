@@ -90,9 +90,10 @@ final class InputChannel implements InputProgress {
         }
         feed.recordConsumption(to);
         for (Segment segment : feed.read(from, to)) {
-            Batch rows = segment.decodeRows();
-            if (!rows.isEmpty()) {
-                sink.accept(rows, port);
+            for (Batch rows : segment.decodeParts()) {
+                if (!rows.isEmpty()) {
+                    sink.accept(rows, port);
+                }
             }
             missing.addAll(segment.missing());
         }

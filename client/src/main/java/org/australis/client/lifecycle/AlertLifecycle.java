@@ -13,7 +13,7 @@ import java.util.TreeSet;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -73,8 +73,8 @@ public final class AlertLifecycle {
         WireReader tentativeRows = lifecycle.skipRows(reader);
         WireReader openRows = lifecycle.skipRows(reader);
         lifecycle.matcher = reader.remaining() == 0 ? null : AlertMatcher.readState(reader);
-        lifecycle.identifyRows(BatchCodec.read(tentativeRows)).forEach(lifecycle.tentativeRows::addRow);
-        for (AlertRow row : lifecycle.identifyRows(BatchCodec.read(openRows))) {
+        lifecycle.identifyRows(DividedBatchCodec.readBatch(tentativeRows)).forEach(lifecycle.tentativeRows::addRow);
+        for (AlertRow row : lifecycle.identifyRows(DividedBatchCodec.readBatch(openRows))) {
             lifecycle.openAlerts.put(row.id(), row);
             lifecycle.scheduleWithdrawalIfAbsent(row.id());
         }
@@ -83,14 +83,18 @@ public final class AlertLifecycle {
 
     /** Moves past a batch, and returns a reader at its start. */
     private WireReader skipRows(WireReader reader) {
-        int columnCount = BatchCodec.peekColumnCount(reader);
-        if (columnCount >= 0 && keyColumns.stream().anyMatch(column -> column < 0 || column >= columnCount)) {
-            throw AustralisException.corrupt("the stored alerts lack one of the key columns " + keyColumns);
-        }
         WireReader start = reader.duplicate();
-        BatchCodec.skip(reader);
+        long rowCount = 0;
+        for (WireReader part : DividedBatchCodec.skipParts(reader)) {
+            int partRowCount = part.readVarInt();
+            int columnCount = partRowCount == 0 ? -1 : part.readVarInt();
+            if (columnCount >= 0 && keyColumns.stream().anyMatch(column -> column < 0 || column >= columnCount)) {
+                throw AustralisException.corrupt("the stored alerts lack one of the key columns " + keyColumns);
+            }
+            rowCount += partRowCount;
+        }
         // The stored rows are distinct, so each takes at least one bit.
-        long rowCount = start.duplicate().readVarLong();
+
         if (rowCount > (long) Byte.SIZE * (start.remaining() - reader.remaining())) {
             throw AustralisException.corrupt("the " + rowCount + " rows of the stored alerts are not distinct");
         }
@@ -110,8 +114,8 @@ public final class AlertLifecycle {
             target.writeLong(entry.getLongKey());
             target.writeBoolean(entry.getValue());
         });
-        BatchCodec.write(writer, AlertRow.buildBatch(tentativeRows.listRows()));
-        BatchCodec.write(writer, AlertRow.buildBatch(List.copyOf(openAlerts.values())));
+        DividedBatchCodec.writeBatch(writer, AlertRow.buildBatch(tentativeRows.listRows()));
+        DividedBatchCodec.writeBatch(writer, AlertRow.buildBatch(List.copyOf(openAlerts.values())));
         if (matcher != null) {
             matcher.writeState(writer);
         }

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.AustralisException;
-import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.wire.Json;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -80,7 +80,7 @@ final class AlertStore implements AutoCloseable {
         List<AlertChange> changes = getLifecycle().applyEvent(event, withdrawalDelayNanos);
         if (file != null && event instanceof QueryEvent.Stable stable) {
             WireWriter writer = encodeSpan(RecordType.STABLE, stable.from(), stable.to());
-            BatchCodec.write(writer, stable.rows());
+            DividedBatchCodec.writeBatch(writer, stable.rows());
             writer.writeLong(withdrawalDelayNanos);
             file.appendRecord(writer);
         } else if (file != null && event instanceof QueryEvent.Tentative tentative) {
@@ -132,7 +132,8 @@ final class AlertStore implements AutoCloseable {
                 lifecycle = AlertLifecycle.readState(reader);
             }
             case STABLE -> {
-                QueryEvent event = new QueryEvent.Stable(reader.readLong(), reader.readLong(), BatchCodec.read(reader));
+                QueryEvent event = new QueryEvent.Stable(
+                        reader.readLong(), reader.readLong(), DividedBatchCodec.readBatch(reader));
                 pendingChanges.addAll(getLifecycle().applyEvent(event, reader.readLong()));
             }
             case TENTATIVE -> replayTentative(reader.readLong(), reader.readLong(), List.of(readVersion(reader)));
@@ -179,7 +180,7 @@ final class AlertStore implements AutoCloseable {
         WireWriter writer = encodeSpan(
                 hasOneVersion ? RecordType.TENTATIVE : RecordType.TENTATIVE_VERSIONS, event.from(), event.to());
         BiConsumer<WireWriter, QueryEvent.Version> versionWriter = (target, version) -> {
-            BatchCodec.write(target, version.rows());
+            DividedBatchCodec.writeBatch(target, version.rows());
             target.writeBytes(Json.encode(hasChanges ? version.missing() : List.of()));
         };
         if (hasOneVersion) {
@@ -192,7 +193,7 @@ final class AlertStore implements AutoCloseable {
 
     private static QueryEvent.Version readVersion(WireReader reader) {
         return new QueryEvent.Version(
-                BatchCodec.read(reader), List.of(Json.decode(reader.readBytes(), MissingInput[].class)));
+                DividedBatchCodec.readBatch(reader), List.of(Json.decode(reader.readBytes(), MissingInput[].class)));
     }
 
     private static WireWriter encodeSpan(RecordType type, long from, long to) {

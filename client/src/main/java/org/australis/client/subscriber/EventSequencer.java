@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
@@ -132,17 +133,23 @@ final class EventSequencer {
 
     private void deliverStable() {
         long end = feed.findStepEnd(stableFrontier, feed.getStableFrontier(), stepRowCount);
-        Batch rows = RowOrder.sort(Batch.concatenate(
-                feed.read(stableFrontier, end).stream().map(Segment::decodeRows).toList()));
+        Batch rows = RowOrder.sort(Batch.concatenate(removeStableRows(end)));
         long from = stableFrontier;
         stableFrontier = end;
-        feed.trim(end);
         lastProgressNanos = clock.monotonicNanos();
         if (undo(from, end)) {
             lastCorrectionNanos = lastProgressNanos;
         }
         deliveredSpans.remove(from, end);
         listener.accept(new QueryEvent.Stable(from, end, rows));
+    }
+
+    /** The encoded rows are freed before the caller copies the decoded ones. */
+    private List<Batch> removeStableRows(long end) {
+        List<Batch> parts = new ArrayList<>();
+        feed.read(stableFrontier, end).forEach(segment -> parts.addAll(segment.decodeParts()));
+        feed.trim(end);
+        return parts;
     }
 
     private void deliverTentative(Span pending, Runnable statusListener) {

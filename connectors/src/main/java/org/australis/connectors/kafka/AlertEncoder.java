@@ -12,7 +12,7 @@ import org.australis.client.lifecycle.AlertChange;
 import org.australis.client.lifecycle.AlertLifecycle;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -120,16 +120,16 @@ final class AlertEncoder implements EventEncoder {
         unsavedEvents.writeBoolean(isStable);
         unsavedEvents.writeLong(start);
         unsavedEvents.writeLong(end);
-        BatchCodec.write(unsavedEvents, rows);
+        DividedBatchCodec.writeBatch(unsavedEvents, rows);
         unsavedEvents.writeLong(withdrawalDelayNanos);
     }
 
     private static void replayEvents(AlertLifecycle target, WireReader reader) {
         while (reader.remaining() > 0) {
             QueryEvent event = reader.readBoolean()
-                    ? new QueryEvent.Stable(reader.readLong(), reader.readLong(), BatchCodec.read(reader))
+                    ? new QueryEvent.Stable(reader.readLong(), reader.readLong(), DividedBatchCodec.readBatch(reader))
                     : new QueryEvent.Tentative(
-                            reader.readLong(), reader.readLong(), BatchCodec.read(reader), List.of());
+                            reader.readLong(), reader.readLong(), DividedBatchCodec.readBatch(reader), List.of());
             target.applyEvent(event, reader.readLong());
         }
     }

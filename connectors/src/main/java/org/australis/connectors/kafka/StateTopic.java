@@ -22,7 +22,7 @@ import org.australis.core.wire.Json;
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
     /** Version 1 differs only in that no snapshot has tolerances. */
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 

@@ -71,11 +71,40 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
         return count == 0 ? EMPTY : gather(rows, count);
     }
 
+    /** Returns the rows {@code [first, end)}, which is this batch if those are all its rows. */
+    public Batch copyRange(int first, int end) {
+        if (end - first == rowCount) {
+            return this;
+        }
+        BatchBuilder builder = new BatchBuilder(this, end - first);
+        builder.appendRange(this, first, end - first);
+        int timeColumn = findTimeColumn();
+        return timeColumn >= 0 ? builder.buildWithTimeColumn(timeColumn) : builder.build();
+    }
+
+    /** Returns the end of the longest range from row {@code first} that has at most {@code maxBytes}, or else one row. */
+    public int findRangeEnd(int first, long maxBytes) {
+        int minEnd = first + 1;
+        int maxEnd = rowCount;
+        for (int end = maxEnd; minEnd < maxEnd; end = (minEnd + maxEnd + 1) >>> 1) {
+            if (estimatePrefixBytes(end) - estimatePrefixBytes(first) <= maxBytes) {
+                minEnd = end;
+            } else {
+                maxEnd = end - 1;
+            }
+        }
+        return minEnd;
+    }
+
     /** Returns the approximate heap size of the rows. */
     public long estimateBytes() {
-        long total = (long) rowCount * Long.BYTES;
+        return estimatePrefixBytes(rowCount);
+    }
+
+    private long estimatePrefixBytes(int prefixRowCount) {
+        long total = (long) prefixRowCount * Long.BYTES;
         for (Column column : columns) {
-            total += column.estimateBytes(rowCount);
+            total += column.estimateBytes(prefixRowCount);
         }
         return total;
     }
@@ -93,10 +122,25 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
         }
         int timeColumn = last.findTimeColumn();
         BatchBuilder builder = new BatchBuilder(last, rowCount);
+        for (int index = 0; index < last.columns.length; index++) {
+            if (last.columns[index] instanceof Column.Bytes) {
+                builder.getColumn(index).reserveData(countDataBytes(batches, index));
+            }
+        }
         for (Batch batch : batches) {
             builder.appendRange(batch, 0, batch.rowCount);
             timeColumn = batch.isEmpty() || batch.findTimeColumn() == timeColumn ? timeColumn : -1;
         }
         return timeColumn >= 0 ? builder.buildWithTimeColumn(timeColumn) : builder.build();
+    }
+
+    private static int countDataBytes(List<Batch> batches, int column) {
+        int byteCount = 0;
+        for (Batch batch : batches) {
+            if (!batch.isEmpty() && batch.columns[column] instanceof Column.Bytes bytes) {
+                byteCount = Math.addExact(byteCount, bytes.offsets()[batch.rowCount]);
+            }
+        }
+        return byteCount;
     }
 }

@@ -10,7 +10,8 @@ import org.australis.core.wire.WireWriter;
 /**
  * The self-describing binary form of a batch. In a plain column, integers are offsets from the column's minimum in 0, 1, 2,
  * 4 or 8 bytes, and doubles are their bits. A {@linkplain CompactColumnCodec compact} column is smaller and takes longer to
- * write and read. Each column's first byte says which it is.
+ * write and read. Each column's first byte says which it is. The limits suit a table's segment; a query's rows and state
+ * use {@link DividedBatchCodec}.
  */
 public final class BatchCodec {
     public static final int MAX_ROW_COUNT = 1 << 22;
@@ -44,7 +45,7 @@ public final class BatchCodec {
     private static byte[] encodeBatch(Batch batch, boolean isCompact) {
         WireWriter writer = new WireWriter(
                 Math.toIntExact(batch.estimateBytes() / (isCompact ? 2 : 1) + 16L * (batch.columns().length + 2)));
-        writeBatch(writer, batch, isCompact);
+        writeBatch(writer, requireColumnLimit(batch), isCompact);
         return writer.toByteArray();
     }
 
@@ -54,7 +55,21 @@ public final class BatchCodec {
 
     /** Writes a batch, or throws LIMIT_EXCEEDED if it is too large to be read again. */
     public static void write(WireWriter writer, Batch batch) {
-        writeBatch(writer, batch, false);
+        writeBatch(writer, requireColumnLimit(batch), false);
+    }
+
+    /** Writes a batch of any number of columns, for {@link #readWideBatch}. */
+    static void writeWideBatch(WireWriter writer, Batch batch, boolean prefersCompact) {
+        writeBatch(writer, batch, prefersCompact && batch.rowCount() >= MIN_COMPACT_ROW_COUNT);
+    }
+
+    private static Batch requireColumnLimit(Batch batch) {
+        if (batch.columns().length > MAX_COLUMN_COUNT) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a batch of " + batch.columns().length + " columns exceeds the limit of " + MAX_COLUMN_COUNT);
+        }
+        return batch;
     }
 
     private static void writeBatch(WireWriter writer, Batch batch, boolean isCompact) {
@@ -86,26 +101,28 @@ public final class BatchCodec {
         }
     }
 
-    /** Returns the column count of the next batch without consuming or expanding it, or -1 if it has no rows. */
-    public static int peekColumnCount(WireReader reader) {
-        WireReader header = reader.duplicate();
-        return header.readCount(MAX_ROW_COUNT) == 0 ? -1 : header.readCount(MAX_COLUMN_COUNT);
-    }
-
-    /** Moves past a batch and checks its structure, without allocating its columns. */
+    /** Moves past a batch of any number of columns and checks its structure, without allocating its columns. */
     public static void skip(WireReader reader) {
         int rowCount = reader.readCount(MAX_ROW_COUNT);
         if (rowCount > 0) {
-            skipColumns(reader, rowCount, readColumnCount(reader, rowCount));
+            skipColumns(reader, rowCount, readColumnCount(reader, rowCount, reader.remaining()));
         }
     }
 
     public static Batch read(WireReader reader) {
+        return readBatch(reader, MAX_COLUMN_COUNT);
+    }
+
+    static Batch readWideBatch(WireReader reader) {
+        return readBatch(reader, reader.remaining());
+    }
+
+    private static Batch readBatch(WireReader reader, int maxColumnCount) {
         int rowCount = reader.readCount(MAX_ROW_COUNT);
         if (rowCount == 0) {
             return Batch.EMPTY;
         }
-        Column[] columns = new Column[readColumnCount(reader, rowCount)];
+        Column[] columns = new Column[readColumnCount(reader, rowCount, maxColumnCount)];
         if (rowCount * (columns.length + 1L) > MAX_UNCHECKED_VALUE_COUNT) {
             skipColumns(reader.duplicate(), rowCount, columns.length);
         }
@@ -129,8 +146,8 @@ public final class BatchCodec {
         throw createTimeColumnError(reader, timeColumn);
     }
 
-    private static int readColumnCount(WireReader reader, int rowCount) {
-        return reader.readCount((int) Math.min(MAX_COLUMN_COUNT, MAX_VALUE_COUNT / rowCount));
+    private static int readColumnCount(WireReader reader, int rowCount, int maxColumnCount) {
+        return reader.readCount((int) Math.min(maxColumnCount, MAX_VALUE_COUNT / rowCount));
     }
 
     private static void skipColumns(WireReader reader, int rowCount, int columnCount) {

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends values of one physical type. Columns that it has built stay valid while it keeps appending. */
 public final class ColumnBuilder {
+    private static final int MAX_DOUBLED_BYTES = 1 << 20;
+
     private final PhysicalType type;
     private int size;
     private int capacity;
@@ -158,12 +160,22 @@ public final class ColumnBuilder {
     /** Copies bytes to the end of the last row's data, and returns their end offset. */
     private int appendData(byte[] bytes, int offset, int length) {
         int start = offsets[size];
-        int end = Math.addExact(start, length);
-        if (end > data.length) {
-            data = Arrays.copyOf(data, Math.max(end, data.length * 2));
-        }
+        reserveData(length);
         System.arraycopy(bytes, offset, data, start, length);
-        return end;
+        return start + length;
+    }
+
+    /** Ensures capacity for {@code byteCount} more bytes of VARCHAR or BINARY values. */
+    public void reserveData(int byteCount) {
+        int end = Math.addExact(offsets[size], byteCount);
+        if (end > data.length) {
+            data = Arrays.copyOf(data, Math.max(end, computeNextCapacity(data.length, Byte.BYTES)));
+        }
+    }
+
+    /** Quotas count values and not capacity, so a large array grows by an eighth instead of doubling. */
+    private static int computeNextCapacity(int length, int elementBytes) {
+        return length + Math.max(length / 8, Math.min(length, MAX_DOUBLED_BYTES / elementBytes));
     }
 
     private boolean[] allocateNulls() {
@@ -175,7 +187,7 @@ public final class ColumnBuilder {
 
     private void reserve(int rowCount) {
         if (size + rowCount > capacity) {
-            grow(Math.max(size + rowCount, capacity * 2));
+            grow(Math.max(size + rowCount, computeNextCapacity(capacity, Long.BYTES)));
         }
     }
 

@@ -20,17 +20,17 @@ public final class FileFormats {
 
     public static final FileFormat REPLICA_CHECKPOINT = new FileFormat("ACKP", 2);
 
-    /** A segment of version 2 can have compact columns, as can one of {@link #OVERLAY_SPILL}. */
-    public static final FileFormat OUTPUT_LOG = new FileFormat("ASEG", 2, 1);
+    /** A segment of version 2 can have compact columns, and one of version 3 a divided batch; so too in {@link #OVERLAY_SPILL}. */
+    public static final FileFormat OUTPUT_LOG = new FileFormat("ASEG", 3, 1);
 
-    public static final FileFormat OVERLAY_SPILL = new FileFormat("AOVL", 2, 1);
+    public static final FileFormat OVERLAY_SPILL = new FileFormat("AOVL", 3, 1);
 
     public static final FileFormat DURABLE_SPOOL = new FileFormat("ADSP", 1);
 
     public static final FileFormat TEMPORARY_SPOOL = new FileFormat("ASPL", 1);
 
-    /** A snapshot of version 2 can have key tolerances. */
-    public static final FileFormat ALERT_STATE = new FileFormat("AALT", 2, 1);
+    /** A snapshot of version 2 can have key tolerances, and a file of version 3 divided batches. */
+    public static final FileFormat ALERT_STATE = new FileFormat("AALT", 3, 1);
 
     private static final List<FileFormat> ALL = List.of(
             CATALOG_COPY,

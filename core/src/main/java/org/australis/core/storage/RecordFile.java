@@ -3,10 +3,14 @@ package org.australis.core.storage;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -194,10 +198,14 @@ public final class RecordFile {
 
     /** Writes a record that has been read at {@code position} again, so that the next fsync stores it. */
     public void rewrite(long position, byte[] payload) {
+        rewrite(position, ChunkedBytes.wrapArray(payload));
+    }
+
+    public void rewrite(long position, ChunkedBytes payload) {
         if (position == getFirstPosition()) {
             rewriteHeader();
         }
-        file.overwrite(position, encodeRecord(payload, payload.length));
+        encodeRecord(payload, ChunkedBytes.CHUNK_BYTES, (part, offset) -> file.overwrite(position + offset, part));
     }
 
     /**
@@ -227,18 +235,42 @@ public final class RecordFile {
 
     /** Appends the first {@code length} bytes of {@code payload} as a record and returns its position. */
     public long append(byte[] payload, int length) {
+        return appendRecord(ChunkedBytes.wrapRange(payload, 0, length), Integer.MAX_VALUE);
+    }
+
+    /** Appends a record and returns its position. A large one takes several writes, so a failure may leave a part of it. */
+    public long append(ChunkedBytes payload) {
+        return appendRecord(payload, ChunkedBytes.CHUNK_BYTES);
+    }
+
+    private long appendRecord(ChunkedBytes payload, int maxWriteBytes) {
         if (truncatedSize != NO_TRUNCATION) {
             throw new IllegalStateException("cannot append to " + path + " before its truncation is synced");
         }
-        byte[] record = encodeRecord(payload, length);
         long position = file.size();
-        file.append(record, 0, record.length);
+        encodeRecord(payload, maxWriteBytes, (part, _) -> file.append(part, 0, part.length));
         return position;
     }
 
     /** Returns the payload of the record at {@code position}, or throws CORRUPT. */
     public byte[] read(long position) {
-        byte[] payload = tryRead(position);
+        return requireRecord(tryRead(position), position);
+    }
+
+    /** Like {@link #read}, for a payload that may be large. */
+    public ChunkedBytes readChunks(long position) {
+        return requireRecord(tryReadChunks(position), position);
+    }
+
+    public @Nullable ChunkedBytes tryReadChunks(long position) {
+        List<byte[]> parts = tryReadParts(file, position, size(), ChunkedBytes.CHUNK_BYTES);
+        return parts == null
+                ? null
+                : ChunkedBytes.concatenateParts(
+                        parts.stream().map(ChunkedBytes::wrapArray).toList());
+    }
+
+    private <T> T requireRecord(@Nullable T payload, long position) {
         if (payload == null) {
             throw AustralisException.corrupt(path + " has a truncated or corrupt record at byte " + position);
         }
@@ -258,6 +290,12 @@ public final class RecordFile {
     }
 
     static byte @Nullable [] tryRead(Storage.File file, long position, long size) {
+        List<byte[]> parts = tryReadParts(file, position, size, Integer.MAX_VALUE);
+        return parts == null ? null : parts.getFirst();
+    }
+
+    /** Returns the payload in at least one array, or null if there is no valid record. */
+    private static @Nullable List<byte[]> tryReadParts(Storage.File file, long position, long size, int maxPartBytes) {
         long availableBytes = size - position - RECORD_OVERHEAD_BYTES;
         if (availableBytes < 0) {
             return null;
@@ -268,8 +306,17 @@ public final class RecordFile {
         if (length < 0 || length > availableBytes) {
             return null;
         }
-        byte[] payload = readRange(file, position + RECORD_OVERHEAD_BYTES, length);
-        return reader.readInt() == computeChecksum(prefix, payload, length) ? payload : null;
+        CRC32C checksum = startChecksum(prefix);
+        List<byte[]> parts = new ArrayList<>(1);
+        int offset = 0;
+        do {
+            byte[] part =
+                    readRange(file, position + RECORD_OVERHEAD_BYTES + offset, Math.min(maxPartBytes, length - offset));
+            checksum.update(part);
+            parts.add(part);
+            offset += part.length;
+        } while (offset < length);
+        return reader.readInt() == (int) checksum.getValue() ? parts : null;
     }
 
     /** Removes the record at {@code position} and all later ones. Call {@link #sync} and wait for it before appending. */
@@ -366,18 +413,23 @@ public final class RecordFile {
         return length >= 0 && tryRead(position + RECORD_OVERHEAD_BYTES + length) != null;
     }
 
-    private static byte[] encodeRecord(byte[] payload, int length) {
-        WireWriter record = new WireWriter(RECORD_OVERHEAD_BYTES + length);
-        record.writeInt(length);
-        record.writeInt(computeChecksum(record.array(), payload, length));
-        record.writeRaw(payload, 0, length);
-        return record.array().length == record.size() ? record.array() : record.toByteArray();
+    /** Passes each part of the record to {@code partWriter}, with its offset. */
+    private static void encodeRecord(ChunkedBytes payload, int maxPartBytes, ObjIntConsumer<byte[]> partWriter) {
+        WireWriter prefix = new WireWriter(RECORD_OVERHEAD_BYTES);
+        prefix.writeInt(payload.getSize());
+        CRC32C checksum = startChecksum(prefix.array());
+        payload.forEachChunk(checksum::update);
+        prefix.writeInt((int) checksum.getValue());
+        WireReader record = new WireReader(ChunkedBytes.concatenateParts(List.of(prefix.toChunks(), payload)));
+        while (record.remaining() > 0) {
+            int offset = record.position();
+            partWriter.accept(record.readRaw(Math.min(maxPartBytes, record.remaining())), offset);
+        }
     }
 
-    private static int computeChecksum(byte[] prefix, byte[] payload, int length) {
+    private static CRC32C startChecksum(byte[] prefix) {
         CRC32C checksum = new CRC32C();
         checksum.update(prefix, 0, Integer.BYTES);
-        checksum.update(payload, 0, length);
-        return (int) checksum.getValue();
+        return checksum;
     }
 }

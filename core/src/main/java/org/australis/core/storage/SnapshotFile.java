@@ -3,9 +3,11 @@ package org.australis.core.storage;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.jspecify.annotations.Nullable;
 
 /** One checksummed value that is replaced atomically. Writes that overlap are coalesced into the latest. */
@@ -17,7 +19,7 @@ public final class SnapshotFile {
     private final String path;
     private final FileFormat format;
     private List<Runnable> pendingCallbacks = new ArrayList<>();
-    private byte @Nullable [] pendingValue;
+    private @Nullable ChunkedBytes pendingValue;
     private boolean writing;
     private boolean closed;
 
@@ -36,12 +38,21 @@ public final class SnapshotFile {
 
     /** Returns the stored value, or null if there is none. Throws CORRUPT if the file is damaged. */
     public byte @Nullable [] read() {
+        return readValue(RecordFile::read);
+    }
+
+    /** Like {@link #read}, for a value that may be large. */
+    public @Nullable ChunkedBytes readChunks() {
+        return readValue(RecordFile::readChunks);
+    }
+
+    private <T> @Nullable T readValue(BiFunction<RecordFile, Long, T> recordReader) {
         if (!storage.exists(path)) {
             return null;
         }
         RecordFile file = RecordFile.open(storage, path, format);
         try {
-            return file.read(file.getFirstPosition());
+            return recordReader.apply(file, file.getFirstPosition());
         } finally {
             file.close();
         }
@@ -49,6 +60,10 @@ public final class SnapshotFile {
 
     /** Calls back when this value or a later one is durable. */
     public void write(byte[] value, Runnable callback) {
+        write(ChunkedBytes.wrapArray(value), callback);
+    }
+
+    public void write(ChunkedBytes value, Runnable callback) {
         pendingValue = value;
         pendingCallbacks.add(callback);
         startWrite();
@@ -74,7 +89,7 @@ public final class SnapshotFile {
         }
     }
 
-    private void writeTemporaryFile(byte[] value) {
+    private void writeTemporaryFile(ChunkedBytes value) {
         String temporaryPath = path + ".tmp";
         storage.delete(temporaryPath);
         RecordFile file = RecordFile.open(storage, temporaryPath, format);

@@ -9,12 +9,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.australis.core.AustralisException;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link WireWriter} wrote. Malformed input throws a CORRUPT error that names the offset. */
 public final class WireReader {
-    private final byte[] buffer;
-    private final int offset;
-    private final int end;
+    /** Null if {@link #buffer} holds all bytes. */
+    private @Nullable ChunkedBytes chunks;
+
+    private int size;
+    private byte[] buffer;
+
+    /** The index in {@link #buffer} that corresponds to position 0. It may be negative. */
+    private int offset;
+
+    private int end;
     private int nextIndex;
 
     public WireReader(byte[] bytes) {
@@ -26,17 +34,26 @@ public final class WireReader {
         this.offset = Objects.checkFromIndexSize(offset, length, bytes.length);
         end = offset + length;
         nextIndex = offset;
+        size = length;
+    }
+
+    public WireReader(ChunkedBytes bytes) {
+        this(new byte[0]);
+        chunks = bytes;
+        size = bytes.getSize();
     }
 
     /** Returns an independent reader at the same position. */
     public WireReader duplicate() {
-        WireReader copy = new WireReader(buffer, offset, end - offset);
-        copy.nextIndex = nextIndex;
+        WireReader copy = new WireReader(buffer, nextIndex, end - nextIndex);
+        copy.chunks = chunks;
+        copy.size = size;
+        copy.offset = offset;
         return copy;
     }
 
     public int remaining() {
-        return end - nextIndex;
+        return size - position();
     }
 
     public int position() {
@@ -45,7 +62,8 @@ public final class WireReader {
 
     /** Reads an unsigned byte. */
     public int readByte() {
-        return buffer[advancePosition(1)] & 0xFF;
+        int index = advancePosition(1);
+        return buffer[index] & 0xFF;
     }
 
     public boolean readBoolean() {
@@ -107,14 +125,38 @@ public final class WireReader {
         return readRaw(readCount(remaining()));
     }
 
+    /** Reads the same as {@link #readBytes}. A large value shares the reader's arrays. */
+    public ChunkedBytes readChunks() {
+        int length = readCount(remaining());
+        return chunks == null || length < ChunkedBytes.CHUNK_BYTES
+                ? ChunkedBytes.wrapArray(readRaw(length))
+                : readSharedBytes(length);
+    }
+
+    /** Consumes {@code length} bytes and returns them without a copy. */
+    public ChunkedBytes readSharedBytes(long length) {
+        if (chunks == null || length <= end - nextIndex) {
+            int start = advancePosition(length);
+            return ChunkedBytes.wrapRange(buffer, start, (int) length);
+        }
+        ChunkedBytes bytes = chunks.sliceRange(position(), requireRemaining(length));
+        offset -= bytes.getSize();
+        end = nextIndex;
+        return bytes;
+    }
+
     public byte[] readRaw(int length) {
+        if (length > end - nextIndex) {
+            return readSharedBytes(length).toByteArray();
+        }
         int start = advancePosition(length);
         return Arrays.copyOfRange(buffer, start, start + length);
     }
 
     /** Reads {@code length} bytes to the start of {@code target}. */
     public void readInto(byte[] target, int length) {
-        System.arraycopy(buffer, advancePosition(length), target, 0, length);
+        int start = advancePosition(length);
+        System.arraycopy(buffer, start, target, 0, length);
     }
 
     public String readString() {
@@ -133,28 +175,47 @@ public final class WireReader {
 
     /** Consumes {@code length} bytes and returns a view of them for bulk reads. */
     public ByteBuffer readView(long length) {
-        return ByteBuffer.wrap(buffer)
-                .slice(advancePosition(length), (int) length)
-                .order(ByteOrder.LITTLE_ENDIAN);
+        int start = advancePosition(length);
+        return ByteBuffer.wrap(buffer).slice(start, (int) length).order(ByteOrder.LITTLE_ENDIAN);
     }
 
     /** Consumes {@code length} bytes and returns a reader of them. */
     public WireReader readSlice(long length) {
-        return new WireReader(buffer, advancePosition(length), (int) length);
+        int start = advancePosition(length);
+        return new WireReader(buffer, start, (int) length);
     }
 
     public AustralisException createError(String cause) {
         return AustralisException.corrupt("malformed data at byte " + position() + ": " + cause);
     }
 
-    /** Consumes {@code length} bytes, and returns the index of the first. */
+    /** Consumes {@code length} bytes, and returns the index of the first. It may replace {@link #buffer}. */
     private int advancePosition(long length) {
-        int start = nextIndex;
-        if (length < 0 || end - start < length) {
+        if (length < 0 || end - nextIndex < length) {
+            loadBuffer(requireRemaining(length));
+        }
+        nextIndex += (int) length;
+        return nextIndex - (int) length;
+    }
+
+    private int requireRemaining(long length) {
+        if (length < 0 || length > remaining()) {
             throw createError("expected " + length + " bytes, but " + remaining() + " remain");
         }
-        nextIndex = start + (int) length;
-        return start;
+        return (int) length;
+    }
+
+    /** Continues in the chunk at the position or, if the next {@code length} bytes span several, in a copy of them. */
+    private void loadBuffer(int length) {
+        int position = position();
+        ChunkedBytes.Chunk chunk = Objects.requireNonNull(chunks).findChunkFrom(position);
+        if (chunk.length() < length) {
+            chunk = new ChunkedBytes.Chunk(chunks.sliceRange(position, length).toByteArray(), 0, length);
+        }
+        buffer = chunk.array();
+        nextIndex = chunk.offset();
+        offset = nextIndex - position;
+        end = nextIndex + chunk.length();
     }
 
     private int getInt(int index) {

@@ -3,25 +3,54 @@ package org.australis.core.wire;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends values to a growable byte array. It avoids ByteBuffer, which is slow unless the optimizing compiler inlines it. */
 public final class WireWriter {
+    private static final int DEFAULT_CAPACITY = 128;
+
+    /** The bytes before {@link #buffer}, or null if the writer is not chunked. */
+    private @Nullable List<ChunkedBytes> sealedParts;
+
+    private int sealedSize;
     private byte[] buffer;
     private int size;
 
     public WireWriter() {
-        this(128);
+        this(DEFAULT_CAPACITY);
     }
 
     public WireWriter(int initialCapacity) {
         buffer = new byte[initialCapacity];
     }
 
+    /** Creates a writer that continues in a new array instead of growing a large one, and shares large {@link ChunkedBytes}. */
+    public static WireWriter createChunked(int initialCapacity) {
+        WireWriter writer = new WireWriter(Math.min(initialCapacity, ChunkedBytes.CHUNK_BYTES));
+        writer.sealedParts = new ArrayList<>(0);
+        return writer;
+    }
+
     public int size() {
-        return size;
+        return sealedSize + size;
+    }
+
+    /** Returns whether {@link #array} holds all bytes. Only a chunked writer's may not. */
+    public boolean isContiguous() {
+        return sealedSize == 0;
+    }
+
+    /** Returns the bytes without copying them. They are valid until {@link #clear}. */
+    public ChunkedBytes toChunks() {
+        ChunkedBytes lastPart = ChunkedBytes.wrapRange(buffer, 0, size);
+        return sealedParts == null || isContiguous()
+                ? lastPart
+                : ChunkedBytes.concatenateParts(List.of(ChunkedBytes.concatenateParts(sealedParts), lastPart));
     }
 
     /** Returns the backing array, valid up to {@link #size} and until the next write. */
@@ -30,10 +59,14 @@ public final class WireWriter {
     }
 
     public byte[] toByteArray() {
-        return Arrays.copyOf(buffer, size);
+        return isContiguous() ? Arrays.copyOf(buffer, size) : toChunks().toByteArray();
     }
 
     public void clear() {
+        if (sealedParts != null) {
+            sealedParts.clear();
+        }
+        sealedSize = 0;
         size = 0;
     }
 
@@ -89,6 +122,18 @@ public final class WireWriter {
         writeRaw(bytes, 0, bytes.length);
     }
 
+    /** Writes the same as {@link #writeBytes}. */
+    public void writeChunks(ChunkedBytes bytes) {
+        writeVarLong(bytes.getSize());
+        if (sealedParts == null || bytes.getSize() < ChunkedBytes.CHUNK_BYTES) {
+            bytes.forEachChunk(this::writeRaw);
+        } else {
+            sealBuffer(sealedParts, DEFAULT_CAPACITY);
+            sealedParts.add(bytes);
+            sealedSize = Math.addExact(sealedSize, bytes.getSize());
+        }
+    }
+
     /** Writes bytes without a length. */
     public void writeRaw(byte[] bytes, int offset, int length) {
         int start = advancePosition(length);
@@ -114,11 +159,26 @@ public final class WireWriter {
 
     /** Appends {@code length} undefined bytes, and returns the index of the first. It may replace the array. */
     private int advancePosition(int length) {
-        int start = size;
-        if (buffer.length - start < length) {
-            buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(start, length), buffer.length * 2));
+        if (buffer.length - size < length) {
+            extendCapacity(length);
         }
-        size = start + length;
-        return start;
+        size += length;
+        return size - length;
+    }
+
+    private void extendCapacity(int length) {
+        int requiredCapacity = Math.addExact(size, length);
+        if (sealedParts != null && requiredCapacity > ChunkedBytes.CHUNK_BYTES) {
+            sealBuffer(sealedParts, Math.max(length, DEFAULT_CAPACITY));
+        } else {
+            buffer = Arrays.copyOf(buffer, Math.max(requiredCapacity, buffer.length * 2));
+        }
+    }
+
+    private void sealBuffer(List<ChunkedBytes> parts, int nextCapacity) {
+        parts.add(ChunkedBytes.wrapArray(size == buffer.length ? buffer : Arrays.copyOf(buffer, size)));
+        sealedSize = Math.addExact(sealedSize, size);
+        buffer = new byte[nextCapacity];
+        size = 0;
     }
 }

@@ -125,6 +125,10 @@ public final class LiveBroadcaster {
         history.add(new Entry(message, end, endpoint.monotonicNanos(), byteCount));
         historyBytes += byteCount;
         sendToAll();
+        if (byteCount > HISTORY_BYTES) {
+            // Otherwise a feed that falls silent would hold the segment until its next one.
+            endpoint.scheduler().schedule(endpoint.timeouts().failureTimeoutNanos(), this::expireHistory);
+        }
     }
 
     /** Declares that everything before {@code frontier} can be fetched as stable. */

@@ -14,6 +14,7 @@ import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
@@ -128,14 +129,14 @@ final class BlockFile {
 
     /** Appends a block and returns the new size of the file. After a failure, the file takes no other block. */
     long append(List<Segment> block) {
-        WireWriter payload =
-                new WireWriter(block.stream().mapToInt(Segment::estimateBytes).sum());
+        WireWriter payload = WireWriter.createChunked(
+                block.stream().mapToInt(Segment::estimateBytes).sum());
         payload.writeList(block, (target, segment) -> segment.write(target));
         if (writer == null) {
             throw new IllegalStateException(path + " is closed");
         }
         try {
-            addToIndex(writer.append(payload.array(), payload.size()), block);
+            addToIndex(writer.append(payload.toChunks()), block);
             return writer.size();
         } catch (UncheckedIOException exception) {
             close();
@@ -175,7 +176,7 @@ final class BlockFile {
         int index = findIndex(time);
         RecordFile file = RecordFile.openForSalvage(storage, path, FileFormats.OUTPUT_LOG);
         try {
-            return decodeBlock(file.read(positions.getLong(index)));
+            return decodeBlock(file.readChunks(positions.getLong(index)));
         } catch (AustralisException | UncheckedIOException exception) {
             LOG.error("Quarantining a block: {}", exception.getMessage());
             positions.removeLong(index);
@@ -274,10 +275,10 @@ final class BlockFile {
         try {
             scanPosition = Math.max(scanPosition, file.getFirstPosition());
             while (scanPosition < file.size() && getIndexedEnd() <= time) {
-                byte[] payload = file.tryRead(scanPosition);
+                ChunkedBytes payload = file.tryReadChunks(scanPosition);
                 if (payload != null && mayBeNextBlock(new WireReader(payload))) {
                     addToIndex(scanPosition, decodeBlock(payload));
-                    scanPosition += RecordFile.RECORD_OVERHEAD_BYTES + payload.length;
+                    scanPosition += RecordFile.RECORD_OVERHEAD_BYTES + payload.getSize();
                 } else {
                     scanPosition = file.findNextRecord(scanPosition, this::mayBeNextBlock);
                 }
@@ -309,14 +310,14 @@ final class BlockFile {
         RecordFile file = RecordFile.openForSalvage(storage, path, FileFormats.OUTPUT_LOG);
         try {
             for (int index = findIndex(time); index < positions.size(); index++) {
-                file.rewrite(positions.getLong(index), file.read(positions.getLong(index)));
+                file.rewrite(positions.getLong(index), file.readChunks(positions.getLong(index)));
             }
         } finally {
             file.close();
         }
     }
 
-    private static List<Segment> decodeBlock(byte[] bytes) {
+    private static List<Segment> decodeBlock(ChunkedBytes bytes) {
         return new WireReader(bytes).readList(Segment::read);
     }
 }

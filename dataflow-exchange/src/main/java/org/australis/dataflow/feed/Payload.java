@@ -1,35 +1,38 @@
 package org.australis.dataflow.feed;
 
+import java.util.List;
 import java.util.Objects;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchCodec;
+import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /** The encoded rows of a segment, in memory or in a spill file. Slices of a segment share one payload. */
 final class Payload {
-    static final Payload EMPTY = new Payload(0, Timestamps.END, Timestamps.BEGINNING, new byte[0]);
+    static final Payload EMPTY = new Payload(0, Timestamps.END, Timestamps.BEGINNING, ChunkedBytes.EMPTY);
 
     private final int rowCount;
     private final long minTime;
     private final long maxTime;
     private final int byteCount;
-    private byte @Nullable [] bytes;
+    private @Nullable ChunkedBytes bytes;
     private @Nullable RecordFile spillFile;
     private long spillPosition;
-    private @Nullable Batch decodedRows;
+    private @Nullable List<Batch> decodedParts;
     /** {@link RowHash#computeDigest} of the rows, or 0 if it is not known. */
     private long digest;
 
-    private Payload(int rowCount, long minTime, long maxTime, byte[] bytes) {
+    private Payload(int rowCount, long minTime, long maxTime, ChunkedBytes bytes) {
         this.rowCount = rowCount;
         this.minTime = minTime;
         this.maxTime = maxTime;
         this.bytes = bytes;
-        byteCount = bytes.length;
+        byteCount = bytes.getSize();
     }
 
     static Payload encode(Batch rows) {
@@ -42,12 +45,12 @@ final class Payload {
             minTime = Math.min(minTime, rows.times()[row]);
             maxTime = Math.max(maxTime, rows.times()[row]);
         }
-        return new Payload(rows.rowCount(), minTime, maxTime, BatchCodec.encodeCompactly(rows));
+        return new Payload(rows.rowCount(), minTime, maxTime, DividedBatchCodec.encodeCompactly(rows));
     }
 
     static Payload read(WireReader reader) {
         int rowCount = reader.readVarInt();
-        return rowCount == 0 ? EMPTY : new Payload(rowCount, reader.readLong(), reader.readLong(), reader.readBytes());
+        return rowCount == 0 ? EMPTY : new Payload(rowCount, reader.readLong(), reader.readLong(), reader.readChunks());
     }
 
     void write(WireWriter writer) {
@@ -55,7 +58,7 @@ final class Payload {
         if (rowCount > 0) {
             writer.writeLong(minTime);
             writer.writeLong(maxTime);
-            writer.writeBytes(loadBytes());
+            writer.writeChunks(loadBytes());
         }
     }
 
@@ -89,14 +92,26 @@ final class Payload {
         return rowCount == 0 || (minTime >= from && maxTime < to);
     }
 
-    /** Decodes the rows in a span. The decoded batch is kept while later rows remain, since they are read next. */
-    Batch decode(long from, long to) {
+    /** Decodes the rows in a span. The decoded parts are kept while later rows remain, since they are read next. */
+    List<Batch> decodeParts(long from, long to) {
         if (!overlaps(from, to)) {
-            return Batch.EMPTY;
+            return List.of();
         }
-        Batch rows = decodedRows != null ? decodedRows : BatchCodec.decode(loadBytes());
-        decodedRows = maxTime >= to && bytes != null ? rows : null;
-        return isWithin(from, to) ? rows : rows.slice(from, to);
+        List<Batch> parts = decodedParts != null ? decodedParts : decodeBytes(loadBytes());
+        decodedParts = maxTime >= to && bytes != null ? parts : null;
+        return isWithin(from, to)
+                ? parts
+                : parts.stream().map(part -> part.slice(from, to)).toList();
+    }
+
+    /** The bytes have passed their checksums, so an error is no fault of a disk, and fetching them again would repeat it. */
+    private static List<Batch> decodeBytes(ChunkedBytes encoded) {
+        try {
+            return DividedBatchCodec.readParts(new WireReader(encoded));
+        } catch (AustralisException exception) {
+            throw new AustralisException(
+                    AustralisException.Code.INTERNAL, "cannot decode a segment: " + exception.getMessage(), exception);
+        }
     }
 
     /** Moves the bytes from memory to a file. */
@@ -105,7 +120,7 @@ final class Payload {
             spillPosition = file.append(bytes);
             spillFile = file;
             bytes = null;
-            decodedRows = null;
+            decodedParts = null;
         }
     }
 
@@ -115,7 +130,7 @@ final class Payload {
         return copy;
     }
 
-    private byte[] loadBytes() {
-        return bytes != null ? bytes : Objects.requireNonNull(spillFile).read(spillPosition);
+    private ChunkedBytes loadBytes() {
+        return bytes != null ? bytes : Objects.requireNonNull(spillFile).readChunks(spillPosition);
     }
 }

@@ -76,7 +76,12 @@ public final class Segment {
     }
 
     public Batch decodeRows() {
-        return payload.decode(from, to);
+        return Batch.concatenate(decodeParts());
+    }
+
+    /** Returns the rows in several batches if they are many, which saves a copy. A batch may be empty. */
+    public List<Batch> decodeParts() {
+        return payload.decodeParts(from, to);
     }
 
     /** Remembers {@link RowHash#computeDigest} of the rows, so that a confirmation need not read them. 0 means that it is unknown. */
@@ -92,7 +97,9 @@ public final class Segment {
     }
 
     long computeDigest() {
-        return getKnownDigest() != 0 ? getKnownDigest() : RowHash.computeDigest(decodeRows());
+        return getKnownDigest() != 0
+                ? getKnownDigest()
+                : decodeParts().stream().mapToLong(RowHash::computeDigest).sum();
     }
 
     /** Returns the part of this segment in a span that overlaps it, without copying rows. */

@@ -58,6 +58,7 @@ final class BytesExtremumAccumulator implements Accumulator {
     @Override
     public List<Column> exportStates(int groupCount) {
         ColumnBuilder builder = new ColumnBuilder(PhysicalType.BYTES, groupCount);
+        builder.reserveData(Math.toIntExact(valueBytes));
         for (int group = 0; group < groupCount; group++) {
             byte[] value = extrema[group];
             if (value == null) {

@@ -20,6 +20,9 @@ final class FirstValueAccumulator implements Accumulator {
     Column buildResults(AggregateCall call, int groupCount) {
         PhysicalType type = call.argumentType().physicalType();
         ColumnBuilder result = new ColumnBuilder(type, groupCount);
+        if (type == PhysicalType.BYTES) {
+            result.reserveData(Math.toIntExact(minima.estimateBytes()));
+        }
         for (int group = 0; group < groupCount; group++) {
             byte[] encoded = minima.getExtremum(group);
             if (encoded == null) {

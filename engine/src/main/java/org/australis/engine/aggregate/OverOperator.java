@@ -86,7 +86,7 @@ public final class OverOperator implements Operator {
     }
 
     private static Batch copyUnexpiredRows(SlidingFrame source) {
-        return BatchChunks.copyRange(
-                source.getRows(), source.getExpiredRowCount(), source.getRows().rowCount());
+        return source.getRows()
+                .copyRange(source.getExpiredRowCount(), source.getRows().rowCount());
     }
 }

@@ -63,7 +63,7 @@ final class LookupMatcher {
                 ? rows.rowCount()
                 : MAX_KEPT_PAIR_COUNT / program.limit().count();
         for (int first = 0; first < rows.rowCount(); first += step) {
-            Batch range = BatchChunks.copyRange(rows, first, Math.min(rows.rowCount(), first + step));
+            Batch range = rows.copyRange(first, Math.min(rows.rowCount(), first + step));
             joinChunk(new Chunk(range, program.leftKeys(), timeColumn), parts, output);
         }
     }

@@ -1,50 +1,45 @@
 package org.australis.engine.state;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.BatchBuilder;
-import org.australis.core.batch.BatchCodec;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.DividedBatchCodec;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
-/** Splits batches of any size into chunks that fit the limits of {@link BatchCodec}. */
+/** Splits batches of any size into chunks of a bounded size. */
 public final class BatchChunks {
-    /** With at most 1,024 columns, a chunk stays within the codec's limit on values. */
     private static final int MAX_CHUNK_ROW_COUNT = 8192;
 
     private BatchChunks() {}
 
     /** Passes the rows to {@code output} in non-empty chunks, in their order. */
     public static void emitChunks(Batch batch, Consumer<Batch> output) {
-        for (int first = 0; first < batch.rowCount(); first += MAX_CHUNK_ROW_COUNT) {
-            output.accept(copyRange(batch, first, Math.min(batch.rowCount(), first + MAX_CHUNK_ROW_COUNT)));
+        for (int first = 0, end; first < batch.rowCount(); first = end) {
+            end = findChunkEnd(batch, first);
+            output.accept(batch.copyRange(first, end));
         }
     }
 
-    /** Returns the rows {@code [first, end)}, which is {@code batch} itself if those are all its rows. */
-    public static Batch copyRange(Batch batch, int first, int end) {
-        if (end - first == batch.rowCount()) {
-            return batch;
-        }
-        BatchBuilder builder = new BatchBuilder(batch, end - first);
-        builder.appendRange(batch, first, end - first);
-        int timeColumn = batch.findTimeColumn();
-        return timeColumn >= 0 ? builder.buildWithTimeColumn(timeColumn) : builder.build();
+    private static int findChunkEnd(Batch batch, int first) {
+        return Math.min(batch.findRangeEnd(first, DividedBatchCodec.MAX_PART_BYTES), first + MAX_CHUNK_ROW_COUNT);
     }
 
+    /** Writes a list of chunks, of which only one is copied at a time. */
     public static void writeBatch(WireWriter writer, Batch batch) {
-        List<Batch> chunks = new ArrayList<>();
-        emitChunks(batch, chunks::add);
-        writer.writeList(chunks, BatchCodec::write);
+        int chunkCount = 0;
+        for (int first = 0; first < batch.rowCount(); first = findChunkEnd(batch, first)) {
+            chunkCount++;
+        }
+        writer.writeVarLong(chunkCount);
+        emitChunks(batch, chunk -> DividedBatchCodec.writeBatch(writer, chunk));
     }
 
     public static Batch readBatch(WireReader reader) {
-        return Batch.concatenate(reader.readList(BatchCodec::read));
+        return Batch.concatenate(reader.readList(DividedBatchCodec::readBatch));
     }
 
     /** Returns an array of {@code rowCount} equal timestamps. */

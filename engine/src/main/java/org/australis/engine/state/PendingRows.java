@@ -49,7 +49,7 @@ public final class PendingRows {
             while (end < run.batch().rowCount() && run.batch().times()[end] < limit) {
                 end++;
             }
-            ranges.add(BatchChunks.copyRange(run.batch(), run.firstRow(), end));
+            ranges.add(run.batch().copyRange(run.firstRow(), end));
             if (end < run.batch().rowCount()) {
                 addRun(new Run(run.batch(), end));
             }
@@ -64,8 +64,7 @@ public final class PendingRows {
 
     public void writeState(WireWriter writer) {
         List<Batch> ranges = runs.stream()
-                .map(run -> BatchChunks.copyRange(
-                        run.batch(), run.firstRow(), run.batch().rowCount()))
+                .map(run -> run.batch().copyRange(run.firstRow(), run.batch().rowCount()))
                 .toList();
         BatchChunks.writeBatch(writer, Batch.concatenate(ranges));
     }

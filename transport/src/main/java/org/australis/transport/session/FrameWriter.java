@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
 import org.australis.core.AustralisException;
+import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
 /**
@@ -65,15 +66,17 @@ final class FrameWriter {
         beginRecord(RecordType.CLOSE, sessionId, 0);
     }
 
-    void writeMessage(long sessionId, byte[] bytes, int length) {
-        int offset = 0;
+    void writeMessage(long sessionId, WireReader message) {
         do {
-            int partLength = Math.min(length - offset, maxBodyBytes);
-            beginRecord(offset + partLength < length ? RecordType.CHUNK : RecordType.MESSAGE, sessionId, partLength);
-            body.writeVarLong(partLength);
-            body.writeRaw(bytes, offset, partLength);
-            offset += partLength;
-        } while (offset < length);
+            writeNextPart(sessionId, message);
+        } while (message.remaining() > 0);
+    }
+
+    /** Writes one record with as much of {@code message} as a frame holds. */
+    void writeNextPart(long sessionId, WireReader message) {
+        int partLength = Math.min(message.remaining(), maxBodyBytes);
+        beginRecord(partLength < message.remaining() ? RecordType.CHUNK : RecordType.MESSAGE, sessionId, partLength);
+        body.writeChunks(message.readSharedBytes(partLength));
     }
 
     /** Sends the queued records on the active path. With none, the frame is a heartbeat. */

@@ -1,6 +1,7 @@
 package org.australis.transport.session;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.function.Function;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Transport;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.security.Principal;
@@ -45,12 +47,15 @@ final class Link {
     private final Map<Long, MultiplexedSession> sessions = new LinkedHashMap<>();
     private final Set<MultiplexedSession> blockedSessions = new LinkedHashSet<>();
     private final MemoryBudget.Reservation partialMessageBytes;
-    private @Nullable WireWriter partialMessage;
+    private final Map<Long, WireWriter> partialMessagesBySession = new HashMap<>();
+    private final MessageQueues queues;
+    private long partialByteCount;
     private long nextSessionId;
     private long lastReceiveNanos;
     private long newestSendTime = Long.MIN_VALUE;
     private long transitNanos;
     private boolean hasReceivedFrame;
+    private boolean isQueueNext;
     private boolean flushRequested;
     private boolean closed;
 
@@ -75,6 +80,7 @@ final class Link {
         peer = messenger.getOrCreatePeer(peerName);
         writer = new FrameWriter(
                 messenger, peerClock, trafficClass, messenger.isNodeOfOtherRegion(peerName), this::getActivePath);
+        queues = new MessageQueues(writer);
         paths = new PathSelector(messenger, peerClock, writer, createPath(connection, kind));
         lastReceiveNanos = observerClock.getEventNanos();
     }
@@ -194,22 +200,36 @@ final class Link {
 
     void closeSession(long sessionId) {
         blockedSessions.remove(sessions.remove(sessionId));
+        removePartialMessage(sessionId);
         if (!closed) {
-            writer.writeClose(sessionId);
+            queues.closeSession(sessionId);
             requestFlush();
         }
     }
 
-    void send(long sessionId, WireWriter message) {
-        if (!closed) {
-            writer.writeMessage(sessionId, message.array(), message.size());
-            requestFlush();
+    /** Returns whether the messages of {@code service} in one direction are exempt from {@link Session#MAX_MESSAGE_BYTES}. */
+    boolean isUnbounded(Service service, boolean isOutgoing) {
+        return service.carriesSegments() && isOutgoing == (dialer == null);
+    }
+
+    /** Sends a message. The writer of one that exceeds {@link ChunkedBytes#CHUNK_BYTES} must not be used again. */
+    void send(long sessionId, Service service, WireWriter message) {
+        if (closed) {
+            return;
         }
+        if (message.size() > ChunkedBytes.CHUNK_BYTES && isUnbounded(service, true)) {
+            queues.addMessage(sessionId, message.toChunks());
+        } else if (queues.hasMessages(sessionId)) {
+            queues.addMessage(sessionId, ChunkedBytes.wrapArray(message.toByteArray()));
+        } else {
+            writer.writeMessage(sessionId, new WireReader(message.toChunks()));
+        }
+        requestFlush();
     }
 
     /** Returns whether there is credit. If there is none, queues {@code session} for {@code onWritable}. */
     boolean checkCredit(MultiplexedSession session) {
-        if (writer.hasCredit()) {
+        if (writer.hasCredit() && !isBehindQueuedMessage(session)) {
             return true;
         }
         blockedSessions.add(session);
@@ -226,6 +246,9 @@ final class Link {
     void flush() {
         flushRequested = false;
         if (!closed) {
+            while (!queues.isEmpty() && writer.hasCredit()) {
+                queues.writeNextPart();
+            }
             writer.sendFrame();
         }
     }
@@ -303,7 +326,8 @@ final class Link {
         closed = true;
         LOGGER.debug("The connection with {} closed: {}", peerName, cause);
         paths.closeAllPaths();
-        partialMessage = null;
+        partialMessagesBySession.clear();
+        queues.discardAllMessages();
         partialMessageBytes.close();
         messenger.removeLink(this);
         if (dialer != null) {
@@ -401,15 +425,25 @@ final class Link {
                 acceptSession(sessionId, reader.readEnum(SERVICES));
             }
             case CLOSE -> {
+                queues.discardMessages(sessionId);
+                removePartialMessage(sessionId);
                 if (session != null) {
                     sessions.remove(sessionId);
                     blockedSessions.remove(session);
                     session.notifyClose();
                 }
             }
-            case CHUNK -> appendChunk(reader);
+            case CHUNK -> {
+                if (session != null) {
+                    appendPart(session, reader);
+                } else {
+                    reader.readSlice(reader.readVarLong());
+                }
+            }
             case MESSAGE -> {
-                WireReader message = readMessage(reader);
+                WireReader message = session != null && partialMessagesBySession.containsKey(sessionId)
+                        ? completeMessage(session, reader)
+                        : reader.readSlice(reader.readVarLong());
                 if (session != null) {
                     session.notifyMessage(message);
                 }
@@ -417,32 +451,40 @@ final class Link {
         }
     }
 
-    private WireReader readMessage(WireReader reader) {
-        if (partialMessage == null) {
-            return reader.readSlice(reader.readVarLong());
-        }
-        WireWriter message = appendChunk(reader);
-        partialMessage = null;
-        partialMessageBytes.close();
-        return new WireReader(message.array(), 0, message.size());
+    private WireReader completeMessage(MultiplexedSession session, WireReader reader) {
+        WireWriter message = appendPart(session, reader);
+        removePartialMessage(session.getId());
+        return new WireReader(message.toChunks());
     }
 
-    private WireWriter appendChunk(WireReader reader) {
+    private WireWriter appendPart(MultiplexedSession session, WireReader reader) {
         ByteBuffer view = reader.readView(reader.readVarLong());
-        if (partialMessage == null) {
-            partialMessage = new WireWriter(2 * view.remaining());
+        WireWriter message =
+                partialMessagesBySession.computeIfAbsent(session.getId(), _ -> WireWriter.createChunked(0));
+        int maxBytes = isUnbounded(session.getService(), false) ? Integer.MAX_VALUE : Session.MAX_MESSAGE_BYTES;
+        if (view.remaining() > maxBytes - message.size()) {
+            throw reader.createError("a chunked message exceeds " + maxBytes + " bytes");
         }
-        if (partialMessage.size() + view.remaining() > Session.MAX_MESSAGE_BYTES) {
-            throw reader.createError("a chunked message exceeds " + Session.MAX_MESSAGE_BYTES + " bytes");
-        }
-        if (dialer == null && principal.role() != Role.NODE) {
-            reserveClientMessage(partialMessage.size() + view.remaining());
-        }
-        partialMessage.writeRaw(view.array(), view.arrayOffset(), view.remaining());
-        return partialMessage;
+        message.writeRaw(view.array(), view.arrayOffset(), view.remaining());
+        addPartialBytes(view.remaining());
+        return message;
     }
 
-    private void reserveClientMessage(int byteCount) {
+    private void removePartialMessage(long sessionId) {
+        WireWriter message = partialMessagesBySession.remove(sessionId);
+        if (message != null) {
+            addPartialBytes(-message.size());
+        }
+    }
+
+    private void addPartialBytes(int byteCount) {
+        partialByteCount += byteCount;
+        if (dialer == null && principal.role() != Role.NODE) {
+            reserveClientMessage(partialByteCount);
+        }
+    }
+
+    private void reserveClientMessage(long byteCount) {
         if (byteCount > Session.MAX_CLIENT_MESSAGE_BYTES) {
             AustralisException error = new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
@@ -450,7 +492,7 @@ final class Link {
             refusePeer(error);
             throw error;
         }
-        // The buffer grows by doubling.
+        // The handler copies the message.
         partialMessageBytes.resize(2L * byteCount);
     }
 
@@ -477,12 +519,38 @@ final class Link {
         session.accept(acceptor);
     }
 
-    /** Wakes sessions in the order in which they blocked. One that exhausts the credit again goes to the end. */
+    /**
+     * Wakes sessions in the order in which they blocked, and gives the remaining credit to queued messages. A session that
+     * exhausts the credit again goes to the end, and a queued part is next.
+     */
     private void wakeBlockedSessions() {
-        while (!blockedSessions.isEmpty() && writer.hasCredit()) {
-            MultiplexedSession session = blockedSessions.iterator().next();
-            blockedSessions.remove(session);
-            session.notifyWritable();
+        while (writer.hasCredit()) {
+            MultiplexedSession session = findWakeableSession();
+            if (!queues.isEmpty() && (session == null || isQueueNext)) {
+                isQueueNext = false;
+                queues.writeNextPart();
+                requestFlush();
+            } else if (session != null) {
+                blockedSessions.remove(session);
+                session.notifyWritable();
+                isQueueNext = !writer.hasCredit();
+            } else {
+                return;
+            }
         }
+    }
+
+    private @Nullable MultiplexedSession findWakeableSession() {
+        for (MultiplexedSession session : blockedSessions) {
+            if (!isBehindQueuedMessage(session)) {
+                return session;
+            }
+        }
+        return null;
+    }
+
+    /** Backlog is loaded in order to be sent, so its sessions hold one large message at a time. */
+    private boolean isBehindQueuedMessage(MultiplexedSession session) {
+        return trafficClass == TrafficClass.BULK ? !queues.isEmpty() : queues.hasMessages(session.getId());
     }
 }

@@ -55,13 +55,13 @@ final class MultiplexedSession implements Session {
         }
         WireWriter message = messenger.acquireBuffer();
         encoder.accept(message);
-        if (message.size() > MAX_MESSAGE_BYTES) {
+        if (message.size() > MAX_MESSAGE_BYTES && link != null && !link.isUnbounded(service, true)) {
             throw new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
                     "a message of " + message.size() + " bytes exceeds the limit of " + MAX_MESSAGE_BYTES);
         }
         if (link != null) {
-            link.send(sessionId, message);
+            link.send(sessionId, service, message);
         }
         messenger.releaseBuffer(message);
     }
@@ -114,6 +114,10 @@ final class MultiplexedSession implements Session {
         if (dialer != null) {
             dialer.removeSession(this);
         }
+    }
+
+    long getId() {
+        return sessionId;
     }
 
     Service getService() {

@@ -4,7 +4,7 @@ package org.australis.transport.session;
 enum RecordType {
     /** A whole message, or the last part of a chunked one. */
     MESSAGE,
-    /** A part of a message that the next record continues. */
+    /** A part of a message that the next record of its session continues. */
     CHUNK,
     OPEN,
     CLOSE;

@@ -30,4 +30,9 @@ public enum Service {
     Permission getPermission() {
         return permission;
     }
+
+    /** Returns whether a node's answer can hold all rows of one timestamp, which only a memory quota bounds. */
+    boolean carriesSegments() {
+        return this == FEED || this == REPLICA_RECOVERY;
+    }
 }

@@ -9,6 +9,7 @@ import org.australis.protocol.security.Principal;
  * prefix of the messages sent. No handler callback runs inside a call of this interface.
  */
 public interface Session {
+    /** It does not apply to the segments that a node serves, which are sent in parts under the connection's credit. */
     int MAX_MESSAGE_BYTES = 64 << 20;
 
     /** The largest message that a client may send: the rows of the largest segment, and the names of its streams. */

@@ -14,6 +14,7 @@ import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Transport;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.security.Principal;
 import org.australis.transport.Authenticator;
@@ -22,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The session layer of one endpoint: its dialers and links, and the timer and flush task that they share. */
 public final class SessionMessenger implements Messenger {
-    private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
     private record DialerKey(String nodeName, TrafficClass trafficClass, int stripeIndex) {}
 
@@ -242,14 +242,14 @@ public final class SessionMessenger implements Messenger {
 
     /** Returns an empty buffer. An encoder that sends another message gets a second one. */
     WireWriter acquireBuffer() {
-        WireWriter buffer = spareBuffer == null ? new WireWriter() : spareBuffer;
+        WireWriter buffer = spareBuffer == null ? WireWriter.createChunked(0) : spareBuffer;
         spareBuffer = null;
         buffer.clear();
         return buffer;
     }
 
     void releaseBuffer(WireWriter buffer) {
-        if (buffer.array().length <= MAX_RETAINED_BUFFER_BYTES) {
+        if (buffer.size() <= ChunkedBytes.CHUNK_BYTES) {
             spareBuffer = buffer;
         }
     }

@@ -1,0 +1,94 @@
+package org.australis.core.batch;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import org.australis.core.wire.ChunkedBytes;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+
+/**
+ * The binary form of a batch of any size. A small batch has the form of {@link BatchCodec}. A large one is a marker, its
+ * parts in that form, and an empty batch.
+ */
+public final class DividedBatchCodec {
+    /** The heap size of a part, unless it is one row. Such a part is within the limits of {@link BatchCodec} on rows and values. */
+    public static final long MAX_PART_BYTES = 1 << 20;
+
+    /** No undivided batch begins with this row count. */
+    private static final long DIVISION_MARKER = BatchCodec.MAX_ROW_COUNT + 1L;
+
+    private DividedBatchCodec() {}
+
+    public static ChunkedBytes encodeCompactly(Batch batch) {
+        WireWriter writer = WireWriter.createChunked(
+                Math.toIntExact(batch.estimateBytes() / 2 + 16L * (batch.columns().length + 2)));
+        writeParts(writer, batch, true);
+        return writer.isContiguous() ? ChunkedBytes.wrapArray(writer.toByteArray()) : writer.toChunks();
+    }
+
+    public static void writeBatch(WireWriter writer, Batch batch) {
+        writeParts(writer, batch, false);
+    }
+
+    public static Batch readBatch(WireReader reader) {
+        return Batch.concatenate(readParts(reader));
+    }
+
+    /** Reads the rows of a batch in their order, without concatenating its parts. */
+    public static List<Batch> readParts(WireReader reader) {
+        List<Batch> parts = mapParts(reader, BatchCodec::readWideBatch);
+        for (int index = 1; index < parts.size(); index++) {
+            if (!Arrays.equals(
+                    parts.get(index).columns(),
+                    parts.getFirst().columns(),
+                    Comparator.comparing(Column::physicalType))) {
+                throw reader.createError("part " + index + " of a batch has other column types than part 0");
+            }
+        }
+        return parts;
+    }
+
+    /** Moves past a batch and checks its structure, without allocating its columns. Returns a reader at the start of each part. */
+    public static List<WireReader> skipParts(WireReader reader) {
+        return mapParts(reader, part -> {
+            WireReader start = part.duplicate();
+            BatchCodec.skip(part);
+            return start;
+        });
+    }
+
+    private static <T> List<T> mapParts(WireReader reader, Function<WireReader, T> partReader) {
+        if (!trySkipRowCount(reader, DIVISION_MARKER)) {
+            return List.of(partReader.apply(reader));
+        }
+        List<T> parts = new ArrayList<>();
+        while (!trySkipRowCount(reader, 0)) {
+            parts.add(partReader.apply(reader));
+        }
+        return parts;
+    }
+
+    private static boolean trySkipRowCount(WireReader reader, long expectedRowCount) {
+        boolean isMatch = reader.duplicate().readVarLong() == expectedRowCount;
+        if (isMatch) {
+            reader.readVarLong();
+        }
+        return isMatch;
+    }
+
+    private static void writeParts(WireWriter writer, Batch batch, boolean prefersCompact) {
+        if (batch.estimateBytes() <= MAX_PART_BYTES) {
+            BatchCodec.writeWideBatch(writer, batch, prefersCompact);
+            return;
+        }
+        writer.writeVarLong(DIVISION_MARKER);
+        for (int first = 0, end; first < batch.rowCount(); first = end) {
+            end = batch.findRangeEnd(first, MAX_PART_BYTES);
+            BatchCodec.writeWideBatch(writer, batch.copyRange(first, end), prefersCompact);
+        }
+        BatchCodec.write(writer, Batch.EMPTY);
+    }
+}
