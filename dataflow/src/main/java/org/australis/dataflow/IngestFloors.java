@@ -1,6 +1,5 @@
 package org.australis.dataflow;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,16 +33,10 @@ final class IngestFloors {
     /** The request of {@link #SHARE_CHECKPOINTS}. */
     record Reports(List<ConsumerCheckpoints.Report> reports) {}
 
-    private record ScanKey(long queryId, int scan, PartitionId partition) {}
-
-    /** Whether a scan reads a partition that has {@code streamCount} streams. */
-    private record Match(int streamCount, boolean reads) {}
-
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final LocalPartitions partitions;
     private final ConsumerCheckpoints checkpoints;
-    private final Map<ScanKey, Match> matches = new HashMap<>();
 
     IngestFloors(Endpoint endpoint, Catalog catalog, LocalPartitions partitions, ConsumerCheckpoints checkpoints) {
         this.endpoint = endpoint;
@@ -57,13 +50,13 @@ final class IngestFloors {
     }
 
     void updateFloors(Map<Long, DeployedQuery> queries) {
-        matches.keySet().removeIf(key -> !queries.containsKey(key.queryId()));
+
         for (PartitionEntry partition : catalog.getSnapshot().list(PartitionEntry.KIND)) {
             PartitionView view = partitions.findStoredPartition(partition.id());
             if (view != null) {
                 long floor = Timestamps.END;
                 for (DeployedQuery query : queries.values()) {
-                    floor = Math.min(floor, findFloor(query, partition.id(), view));
+                    floor = Math.min(floor, findFloor(query, partition.id()));
                 }
                 view.setConsumerFloor(floor);
             }
@@ -89,35 +82,23 @@ final class IngestFloors {
         }
     }
 
-    private long findFloor(DeployedQuery query, PartitionId partition, PartitionView view) {
+    private long findFloor(DeployedQuery query, PartitionId partition) {
         long floor = Timestamps.END;
         for (int scan = 0; scan < query.getEntry().scans().size() && query.isRunning(); scan++) {
-            if (query.getScan(scan).table().equals(partition.table()) && readsPartition(query, scan, partition, view)) {
+            if (query.getScan(scan).table().equals(partition.table())) {
+                // The catalog lists a new stream before the log has it.
+                long streamStart = query.getStreams().scans().get(scan).findStart(partition.region());
                 QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
                 int stage = query.findConsumerStage(step);
                 long scanStart = query.getEntry().computeInputStart(step);
                 for (int index = 0; index < query.getStage(stage).partitionCount(); index++) {
-                    floor = Math.min(
-                            floor,
-                            Timestamps.subtract(
-                                    Math.max(scanStart, checkpoints.findOldest(query, stage, index)),
-                                    query.getScan(scan).lookback()));
+                    long neededFrom = Timestamps.subtract(
+                            Math.max(scanStart, checkpoints.findOldest(query, stage, index)),
+                            query.getScan(scan).lookback());
+                    floor = Math.min(floor, Math.max(streamStart, neededFrom));
                 }
             }
         }
         return floor;
-    }
-
-    private boolean readsPartition(DeployedQuery query, int scan, PartitionId partition, PartitionView view) {
-        ScanKey key = new ScanKey(query.getEntry().id(), scan, partition);
-        Match match = matches.get(key);
-        if (match == null || match.streamCount() != view.getStreams().size()) {
-            match = new Match(
-                    view.getStreams().size(),
-                    view.getStreams().stream()
-                            .anyMatch(stream -> query.readsStream(scan, stream.getDefinition(), Long.MAX_VALUE)));
-            matches.put(key, match);
-        }
-        return match.reads();
     }
 }

@@ -1,24 +1,18 @@
 package org.australis.dataflow;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Supplier;
-import org.australis.catalog.metadata.TableEntry;
+import java.util.stream.Stream;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.FeedReceiver;
-import org.australis.dataflow.feed.Feed;
-import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.lane.FragmentInput;
 import org.australis.dataflow.lane.SUnion;
 import org.australis.engine.plan.QueryPlan;
@@ -29,22 +23,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The channels of a stage replica for one version of its tables' streams, with their SUnion. */
 final class StageInputs implements FragmentInput {
-    /** The sites that a scan reads in each region, when its table had {@code streamCount} streams. */
-    private record ScanSites(int streamCount, Map<String, Set<String>> sitesByRegion) {}
 
     private final Endpoint endpoint;
-
     private final DeployedQuery query;
     private final FragmentId id;
     private final String directory;
     private final long start;
-    private final Consumer<RuntimeException> failureListener;
+    private final QueryStreams streams;
+    private final QueryProgress progress;
     private final List<InputChannel> channels = new ArrayList<>();
-    /** The tables of scans that match no stream yet. They hold the stable frontier back like a silent channel. */
+    /** The channels with rows, followed by those of {@link #progress}. */
+    private final List<InputChannel> allChannels;
+
+    private final List<InputProgress> unionInputs;
+
+    /** The tables of the scans whose first stream the query awaits. They hold the stable frontier back like a silent channel. */
     private final List<MissingInput> emptyScans = new ArrayList<>();
 
-    private final Map<Integer, Long> membershipVersionsByScan = new TreeMap<>();
-    private final Map<Integer, ScanSites> sitesByScan = new TreeMap<>();
     private final List<FeedReceiver> scanReceivers = new ArrayList<>();
 
     /** Versions produce no output by themselves and can be sent far ahead, so they start no deadline and end no stall. */
@@ -60,12 +55,12 @@ final class StageInputs implements FragmentInput {
             FragmentId id,
             long start,
             Consumer<RuntimeException> failureListener) {
-        this.endpoint = endpoint;
 
+        this.endpoint = endpoint;
         this.query = query;
         this.id = id;
         this.start = start;
-        this.failureListener = failureListener;
+        streams = query.getStreams();
 
         directory = id.toDirectory() + "/spool";
         endpoint.storage().delete(directory);
@@ -74,14 +69,20 @@ final class StageInputs implements FragmentInput {
                 this,
                 query.getEntry().stages().get(id.stage()).deadlineNanos(),
                 null);
+        progress = new QueryProgress(union, this::hasOwnInputEnded, failureListener);
+
+        ChannelFactory factory = new ChannelFactory(endpoint, query, directory, start);
         List<QueryPlan.StageInput> producers = query.getStage(id.stage()).inputs();
         for (int port = 0; port < producers.size(); port++) {
-            if (producers.get(port).scan()) {
-                addScanChannels(port, producers.get(port).index());
-            } else {
-                addStageChannels(port, producers.get(port).index());
-            }
+            addChannels(factory, port, producers.get(port), failureListener);
         }
+        if (readsScan()) {
+            addQueryProgress(factory, producers);
+        }
+        allChannels = Stream.concat(channels.stream(), progress.getChannels().stream())
+                .toList();
+        unionInputs = Stream.<InputProgress>concat(channels.stream(), Stream.of(progress))
+                .toList();
     }
 
     SUnion getUnion() {
@@ -90,12 +91,11 @@ final class StageInputs implements FragmentInput {
 
     /** Returns whether the catalog has resolved a fence since the channels were created. */
     boolean isOutdated() {
-        return membershipVersionsByScan.entrySet().stream()
-                .anyMatch(entry -> query.getTable(entry.getKey()).membershipVersion() != entry.getValue());
+        return readsScan() && !query.isCurrent(streams);
     }
 
     void updateReplicas() {
-        channels.forEach(InputChannel::updateReplicas);
+        allChannels.forEach(InputChannel::updateReplicas);
     }
 
     void poll() {
@@ -105,6 +105,7 @@ final class StageInputs implements FragmentInput {
             channel.getReceiver().poll();
             hasBusyProducer |= channel.isProducerBusy();
         }
+        progress.getChannels().forEach(channel -> channel.getReceiver().poll());
         if (hadBusyProducer || hasBusyProducer) {
             union.scheduleRefresh();
         }
@@ -128,7 +129,7 @@ final class StageInputs implements FragmentInput {
     /** Returns whether every channel has stable input after {@code cursor}, or can fetch some. */
     boolean hasStableInputAfter(long cursor) {
         return emptyScans.isEmpty()
-                && channels.stream()
+                && allChannels.stream()
                         .allMatch(channel -> channel.getStableFrontier() > cursor
                                 || channel.getReceiver().hasStableBacklog());
     }
@@ -158,8 +159,8 @@ final class StageInputs implements FragmentInput {
 
     /** Divides {@code quotaBytes} among the channels. Input from {@code neededFrom} on is kept in any case. */
     void applyQuota(long quotaBytes, long neededFrom) {
-        channels.forEach(
-                channel -> channel.getFeed().applyQuota(Math.ceilDiv(quotaBytes, channels.size()), neededFrom));
+        allChannels.forEach(channel ->
+                channel.getFeed().applyQuota(Math.ceilDiv(quotaBytes, Math.max(1, channels.size())), neededFrom));
     }
 
     /** Continues at the cursor of a state that was copied from a peer. */
@@ -173,7 +174,7 @@ final class StageInputs implements FragmentInput {
     List<MissingInput> findStallCause() {
         boolean isKnown = true;
         List<MissingInput> causes = new ArrayList<>(emptyScans);
-        for (InputChannel channel : channels) {
+        for (InputChannel channel : hasOwnInputEnded() ? progress.getChannels() : channels) {
             if (channel.getStableFrontier() != Timestamps.END && !versionChannels.contains(channel)) {
                 List<MissingInput> cause = channel.getReceiver()
                         .findStallCause(query.getEntry().maxDelayNanos(), channel.describeAbsence());
@@ -225,7 +226,9 @@ final class StageInputs implements FragmentInput {
     }
 
     void trim(long time) {
-        for (InputChannel channel : channels) {
+        // Of a progress feed, only the frontier is needed.
+        progress.getChannels().forEach(channel -> channel.getFeed().trim(channel.getStableFrontier()));
+        for (InputChannel channel : allChannels) {
             long previousFrontier = channel.getStableFrontier();
             channel.getFeed().trim(time);
             if (channel.getStableFrontier() > previousFrontier) {
@@ -237,13 +240,13 @@ final class StageInputs implements FragmentInput {
 
     void close() {
         union.close();
-        channels.forEach(InputChannel::close);
+        allChannels.forEach(InputChannel::close);
         endpoint.storage().delete(directory);
     }
 
     @Override
     public List<? extends InputProgress> getChannels() {
-        return channels;
+        return unionInputs;
     }
 
     @Override
@@ -281,94 +284,51 @@ final class StageInputs implements FragmentInput {
         return missing;
     }
 
-    private void addStageChannels(int port, int stage) {
-        for (int index = 0; index < query.getStage(stage).partitionCount(); index++) {
-            int partition = index;
-            addChannel(
-                    port,
-                    new FeedId.Stage(id.queryId(), stage, partition, id.partition()),
-                    FeedReceiver.Mode.ALL_REPLICAS,
-                    () -> query.describeFragment(MissingInput.Cause.ABSENT, stage, partition),
-                    () -> query.getReplicas(stage, partition));
+    private boolean readsScan() {
+        return query.getStage(id.stage()).inputs().stream().anyMatch(QueryPlan.StageInput::scan);
+    }
+
+    private boolean hasOwnInputEnded() {
+        return channels.stream()
+                .allMatch(
+                        channel -> channel.getStableFrontier() == Timestamps.END || versionChannels.contains(channel));
+    }
+
+    private void addChannels(
+            ChannelFactory factory,
+            int port,
+            QueryPlan.StageInput producer,
+            Consumer<RuntimeException> failureListener) {
+        boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
+        UnionUpdater listener = new UnionUpdater(union, !hasVersions, failureListener);
+        List<InputChannel> added = producer.scan()
+                ? factory.createScanChannels(port, producer.index(), id.partition(), listener)
+                : factory.createStageChannels(port, producer.index(), id.partition(), listener);
+        channels.addAll(added);
+        if (hasVersions) {
+            versionChannels.addAll(added);
+        }
+        if (producer.scan()) {
+            added.forEach(channel -> scanReceivers.add(channel.getReceiver()));
         }
     }
 
-    private void addScanChannels(int port, int scan) {
-        TableEntry table = query.getTable(scan);
-        String tableName = query.getScan(scan).table();
-        membershipVersionsByScan.put(scan, table.membershipVersion());
-        Set<String> regions = getSitesByRegion(scan).keySet();
-        Map<String, Integer> streamCountsByRegion = new HashMap<>();
-        for (TableEntry.Stream stream : table.streams()) {
-            streamCountsByRegion.merge(stream.region(), 1, Integer::sum);
-        }
-        if (regions.isEmpty()) {
-            emptyScans.add(new MissingInput(MissingInput.Cause.ABSENT, tableName, "", List.of(), "", start));
-        }
-        regions.forEach(region -> addChannel(
-                port,
-                new FeedId.Scan(
-                        id.queryId(),
-                        scan,
-                        region,
-                        id.partition(),
-                        table.membershipVersion(),
-                        streamCountsByRegion.getOrDefault(region, 0)),
-                query.allowsFailover() ? FeedReceiver.Mode.FIRST_HEALTHY : FeedReceiver.Mode.ALL_REPLICAS,
-                () -> new MissingInput(
-                        MissingInput.Cause.ABSENT,
-                        tableName,
-                        region,
-                        List.copyOf(getSitesByRegion(scan).getOrDefault(region, Set.of())),
-                        "",
-                        start),
-                () -> query.listScanMembers(endpoint.config(), scan, region)));
-    }
-
-    /** A site can join a region without a fence, and so without new channels. */
-    private Map<String, Set<String>> getSitesByRegion(int scan) {
-        TableEntry table = query.getTable(scan);
-        ScanSites sites = sitesByScan.get(scan);
-        if (sites == null || sites.streamCount() != table.streams().size()) {
-            sites = new ScanSites(table.streams().size(), new TreeMap<>());
-            for (TableEntry.Stream stream : table.streams()) {
-                if (query.readsStream(scan, stream, table.membershipVersion())) {
-                    sites.sitesByRegion()
-                            .computeIfAbsent(stream.region(), _ -> new LinkedHashSet<>())
-                            .add(stream.getSiteOrName());
+    /** Makes the stable frontier wait for every scan of the query. */
+    private void addQueryProgress(ChannelFactory factory, List<QueryPlan.StageInput> producers) {
+        for (int scan = 0; scan < streams.scans().size(); scan++) {
+            QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
+            if (streams.scans().get(scan).awaitsFirstStream()) {
+                emptyScans.add(new MissingInput(
+                        MissingInput.Cause.ABSENT, query.getScan(scan).table(), "", List.of(), "", start));
+            } else if (!producers.contains(step)) {
+                boolean hasVersions = query.getEntry().plan().readsVersions(step);
+                List<InputChannel> added = factory.createScanChannels(
+                        -1, scan, query.countOutputs(step), progress.createListener(!hasVersions));
+                progress.addChannels(added);
+                if (hasVersions) {
+                    versionChannels.addAll(added);
                 }
             }
-            sitesByScan.put(scan, sites);
-        }
-        return sites.sitesByRegion();
-    }
-
-    private void addChannel(
-            int port,
-            FeedId feedId,
-            FeedReceiver.Mode mode,
-            Supplier<MissingInput> producerSupplier,
-            Supplier<List<String>> replicaSupplier) {
-        QueryPlan.StageInput producer = query.getProducer(feedId);
-        long producerStart = query.getEntry().computeInputStart(producer);
-        boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
-        Feed feed = new Feed(
-                endpoint.storage(),
-                directory + "/" + channels.size(),
-                Math.max(start, producerStart),
-                endpoint.capacities());
-        channels.add(new InputChannel(
-                port,
-                producerStart,
-                feed,
-                new FeedReceiver(endpoint, feedId, feed, mode, new UnionUpdater(union, !hasVersions, failureListener)),
-                producerSupplier,
-                replicaSupplier));
-        if (hasVersions) {
-            versionChannels.add(channels.getLast());
-        }
-        if (feedId instanceof FeedId.Scan) {
-            scanReceivers.add(channels.getLast().getReceiver());
         }
     }
 }

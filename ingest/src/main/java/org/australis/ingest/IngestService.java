@@ -81,9 +81,7 @@ public final class IngestService implements LocalPartitions {
         rpc.register(
                 StreamMethods.FENCE,
                 request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));
-        rpc.register(
-                StreamMethods.CREATE,
-                request -> coordinate(request.id(), coordinator -> coordinator.createStreams(request)));
+
         rpc.register(
                 StreamMethods.CHANGE_STATE,
                 request -> coordinate(request.id(), coordinator -> coordinator.changeState(request)));

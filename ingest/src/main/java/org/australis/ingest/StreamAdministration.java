@@ -79,12 +79,14 @@ public final class StreamAdministration {
     /** Returns the status of each stream. The state is "unknown" where no member of the partition answers. */
     public CompletableFuture<List<ClusterStatus.StreamStatus>> listStreamStatuses(String table) {
         return describePartitions(table, true).thenApply(descriptions -> {
-            Map<String, ClusterStatus.StreamStatus> statuses = new HashMap<>();
-            descriptions.forEach(
-                    description -> description.streams().forEach(status -> statuses.put(status.name(), status)));
+            // The log of another region can hold a refused stream of the same name.
+            Map<List<String>, ClusterStatus.StreamStatus> statuses = new HashMap<>();
+            descriptions.forEach(description -> description
+                    .streams()
+                    .forEach(status -> statuses.put(List.of(status.region(), status.name()), status)));
             return catalog.getSnapshot().get(TableEntry.KIND, table).streams().stream()
                     .map(stream -> statuses.getOrDefault(
-                            stream.name(),
+                            List.of(stream.region(), stream.name()),
                             new ClusterStatus.StreamStatus(
                                     table,
                                     stream.name(),
@@ -142,7 +144,7 @@ public final class StreamAdministration {
     private CompletableFuture<Void> callPrimaries(String table, List<String> streamNames, @Nullable StreamState state) {
         return CompletableFuture.completedFuture(catalog.getSnapshot())
                 .thenApply(snapshot -> groupByRegion(snapshot.get(TableEntry.KIND, table), streamNames))
-                .thenCompose(namesByRegion -> CompletableFuture.allOf(namesByRegion.entrySet().stream()
+                .thenCompose(streamsByRegion -> CompletableFuture.allOf(streamsByRegion.entrySet().stream()
                         .map(group -> {
                             PartitionId id = new PartitionId(table, group.getKey());
                             return caller.call(
@@ -154,20 +156,22 @@ public final class StreamAdministration {
                         .toArray(CompletableFuture<?>[]::new)));
     }
 
-    private static Map<String, List<String>> groupByRegion(TableEntry table, List<String> streamNames) {
-        Map<String, String> regionsByName = new HashMap<>();
-        table.streams().forEach(stream -> regionsByName.put(stream.name(), stream.region()));
-        Map<String, List<String>> namesByRegion = new TreeMap<>();
+    private static Map<String, List<TableEntry.Stream>> groupByRegion(TableEntry table, List<String> streamNames) {
+        Map<String, TableEntry.Stream> streamsByName = new HashMap<>();
+        table.streams().forEach(stream -> streamsByName.put(stream.name(), stream));
+        Map<String, List<TableEntry.Stream>> streamsByRegion = new TreeMap<>();
         for (String name : streamNames) {
-            String region = regionsByName.get(name);
-            if (region == null) {
+            TableEntry.Stream stream = streamsByName.get(name);
+            if (stream == null) {
                 throw new AustralisException(
                         AustralisException.Code.NOT_FOUND,
                         "table '" + table.definition().name() + "' has no stream '" + name + "'");
             }
-            namesByRegion.computeIfAbsent(region, _ -> new ArrayList<>()).add(name);
+            streamsByRegion
+                    .computeIfAbsent(stream.region(), _ -> new ArrayList<>())
+                    .add(stream);
         }
-        return namesByRegion;
+        return streamsByRegion;
     }
 
     private CompletableFuture<List<StreamMethods.Description>> describePartitions(

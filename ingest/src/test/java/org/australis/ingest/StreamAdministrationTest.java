@@ -72,7 +72,8 @@ class StreamAdministrationTest {
                 .getFirst();
 
         assertThat(created.start()).isGreaterThanOrEqualTo(frontier);
-        assertThat(cluster.getTable().membershipVersion()).isZero();
+        assertThat(cluster.getTable().membershipVersion()).isEqualTo(1);
+        assertThat(cluster.findView("r01-n01").getFenceTime(0)).isBetween(frontier, created.start());
         assertThat(cluster.getTable().streams()).contains(created);
         assertThat(cluster.findView("r01-n01").getStreams().getLast().getDefinition())
                 .isEqualTo(created);

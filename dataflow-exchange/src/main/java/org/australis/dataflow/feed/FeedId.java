@@ -15,10 +15,11 @@ public sealed interface FeedId {
     /**
      * The output of a scan in one region.
      *
-     * @param membershipVersion the consumer's version of the table
-     * @param streamCount how many streams the consumer knows in the region; a member that has fewer does not answer
+     * @param consumerPartition the consumer's partition count selects the progress feed, which has the spans without rows
+     * @param membershipVersion the consumer's version of the table, which determines the streams
+     * @param start the scan reads no row before this time
      */
-    record Scan(long queryId, int scan, String region, int consumerPartition, long membershipVersion, int streamCount)
+    record Scan(long queryId, int scan, String region, int consumerPartition, long membershipVersion, long start)
             implements FeedId {}
 
     default void write(WireWriter writer) {
@@ -35,7 +36,7 @@ public sealed interface FeedId {
                 writer.writeString(id.region());
                 writer.writeVarLong(id.consumerPartition());
                 writer.writeVarLong(id.membershipVersion());
-                writer.writeVarLong(id.streamCount());
+                writer.writeLong(id.start());
             }
         }
     }
@@ -48,7 +49,7 @@ public sealed interface FeedId {
                         reader.readString(),
                         reader.readVarInt(),
                         reader.readVarLong(),
-                        reader.readVarInt())
+                        reader.readLong())
                 : new Stage(reader.readVarLong(), reader.readVarInt(), reader.readVarInt(), reader.readVarInt());
     }
 }

@@ -4,12 +4,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.ScanMembers;
@@ -40,6 +42,7 @@ public final class DeployedQuery {
     private QueryEntry entry;
     private QueryFailures failures;
     private @Nullable DrainEntry drain;
+    private @Nullable QueryStreams streams;
 
     public DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities) {
         this.capacities = capacities;
@@ -54,6 +57,9 @@ public final class DeployedQuery {
 
     /** Adopts a later entry of the same query. Its plan and start never change. */
     public void update(QueryEntry newEntry) {
+        if (!isRunning() || !newEntry.scans().equals(entry.scans())) {
+            streams = null;
+        }
         entry = newEntry;
         failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
         drain = DrainEntry.find(catalog.getSnapshot(), newEntry);
@@ -125,7 +131,7 @@ public final class DeployedQuery {
             case FeedId.Scan producer -> new QueryPlan.StageInput(true, producer.scan());
         };
         int stepCount = step.scan() ? entry.scans().size() : entry.stages().size();
-        if (step.index() >= stepCount || feed.consumerPartition() >= countOutputs(step)) {
+        if (step.index() >= stepCount || feed.consumerPartition() >= countFeeds(step)) {
             throw AustralisException.invalid("query " + entry.name() + " has no feed " + feed);
         }
         return step;
@@ -136,6 +142,31 @@ public final class DeployedQuery {
         return consumerStage < 0 ? 1 : getStage(consumerStage).partitionCount();
     }
 
+    /** Counts the outputs and, for a scan that another stage than its consumer waits for, the progress feed. */
+    public int countFeeds(QueryPlan.StageInput step) {
+        boolean hasProgressFeed = step.scan()
+                && entry.plan().stages().stream()
+                                .filter(stage -> stage.inputs().stream().anyMatch(QueryPlan.StageInput::scan))
+                                .count()
+                        > 1;
+        return countOutputs(step) + (hasProgressFeed ? 1 : 0);
+    }
+
+    /** Returns the streams of the running query. They change only with the membership version of a table. */
+    public QueryStreams getStreams() {
+        if (streams == null || !isCurrent(streams)) {
+            streams = QueryStreams.find(catalog.getSnapshot(), entry, this::getMatcher);
+        }
+        return streams;
+    }
+
+    /** Returns whether the catalog has resolved no fence of the query's tables since {@code knownStreams} were found. */
+    public boolean isCurrent(QueryStreams knownStreams) {
+        return IntStream.range(0, entry.scans().size())
+                .allMatch(scan -> knownStreams.scans().get(scan).membershipVersion()
+                        == getTable(scan).membershipVersion());
+    }
+
     /** Returns whether a scan reads a stream, for a consumer that knows the table at {@code membershipVersion}. */
     public boolean readsStream(int scan, TableEntry.Stream stream, long membershipVersion) {
         return stream.membershipVersion()
@@ -144,11 +175,11 @@ public final class DeployedQuery {
     }
 
     public boolean matchesStream(int scan, TableEntry.Stream stream) {
-        return matchers.computeIfAbsent(
-                        scan,
-                        _ -> StreamMatcher.compile(
-                                getTable(scan).definition(), getScan(scan).streamPredicate()))
-                .matches(stream.name(), stream.site());
+        return getMatcher(scan).matches(stream.name(), stream.site());
+    }
+
+    private StreamMatcher getMatcher(int scan) {
+        return matchers.computeIfAbsent(scan, _ -> QueryStreams.compileMatcher(catalog.getSnapshot(), entry, scan));
     }
 
     /**
@@ -181,13 +212,18 @@ public final class DeployedQuery {
 
     /** Returns a program that shares no mutable state with any other, so that it can run on any thread. */
     public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity) {
+        return compile(step, identity, entry.computeInputStart(step));
+    }
+
+    /** Returns a program that reads no input before {@code inputStart}. */
+    public FragmentProgram compile(QueryPlan.StageInput step, MissingInput identity, long inputStart) {
         return new FragmentProgram(
                 step.scan()
                         ? entry.name() + "/scan-" + (step.index() + 1) + "/" + identity.region()
                         : identity.fragment(),
                 createFactory(step),
                 () -> createFactory(step),
-                entry.computeInputStart(step),
+                inputStart,
                 getStep(step).lookback(),
                 identity,
                 capacities.stepRowCount(),

@@ -2,6 +2,8 @@ package org.australis.dataflow.scan;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.InputProgress;
@@ -11,6 +13,8 @@ import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FeedProvider;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.exchange.LiveBroadcaster;
+import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.EncodedBucket;
 import org.australis.dataflow.lane.Fragment;
 import org.australis.dataflow.lane.FragmentOutput;
@@ -60,7 +64,7 @@ final class RunningScan implements FeedProvider, FragmentOutput {
             RecomputationQueue recomputations,
             LocalPartitions partitions,
             DeployedQuery query,
-            int scan,
+            FeedId.Scan feed,
             ScanInput input,
             long consumerFrontier) {
         scheduler = endpoint.scheduler();
@@ -69,17 +73,17 @@ final class RunningScan implements FeedProvider, FragmentOutput {
         this.partitions = partitions;
         this.query = query;
         this.input = input;
-        step = new QueryPlan.StageInput(true, scan);
+        step = new QueryPlan.StageInput(true, feed.scan());
         clock = endpoint.environment().clock();
         silenceTimeoutNanos =
                 query.getEntry().stages().get(query.findConsumerStage(step)).deadlineNanos();
-        program = query.compile(step, input.describeBacklog());
+        program = query.compile(step, input.describeBacklog(), feed.start());
         long stableFrontier = input.getChannels().stream()
                 .mapToLong(InputProgress::getStableFrontier)
                 .reduce(input.getStableLimit(), Math::min);
         long outputFrom = program.extendBackward(
                 Math.max(program.start(), Math.min(consumerFrontier, stableFrontier)), CONSUMER_SKEW_NANOS, input);
-        for (int output = 0; output < query.countOutputs(step); output++) {
+        for (int output = 0; output < query.countFeeds(step); output++) {
             broadcasters.add(new LiveBroadcaster(endpoint, outputFrom));
         }
         fragment = new Fragment(
@@ -167,21 +171,41 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     @Override
     public Transfer createTransfer(Session session, int output, Span span) {
 
+        if (output == program.outputCount()) {
+            return new ProgressTransfer(session, span, input.getUnion().getStableFrontier());
+        }
         return new ScanRecomputation(
-                this, scheduler, meter, recomputations, session, query.compile(step, program.identity()), output, span);
+                this,
+                scheduler,
+                meter,
+                recomputations,
+                session,
+                query.compile(step, program.identity(), program.start()),
+                output,
+                span);
     }
 
     @Override
     public void emit(EncodedBucket bucket, long originNanos, boolean isRevision) {
         for (int output = 0; output < broadcasters.size(); output++) {
-            broadcasters.get(output).publish(bucket.segments().get(output), originNanos, isRevision);
+            Segment segment = output < program.outputCount()
+                    ? bucket.segments().get(output)
+                    : Segment.create(
+                            bucket.bucket().from(),
+                            bucket.bucket().to(),
+                            Batch.EMPTY,
+                            bucket.bucket().missing());
+            broadcasters.get(output).publish(segment, originNanos, isRevision);
         }
     }
 
     @Override
     public boolean confirm(Span span, long[] digests) {
         for (int output = 0; output < broadcasters.size(); output++) {
-            broadcasters.get(output).publishConfirmation(span, digests[output]);
+            broadcasters
+                    .get(output)
+                    .publishConfirmation(
+                            span, output < digests.length ? digests[output] : RowHash.computeDigest(Batch.EMPTY));
         }
         return true;
     }

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
@@ -65,10 +66,7 @@ public final class ScanHost {
         if (view == null) {
             return null;
         }
-        // Stable output needs a catalog as new as the consumer's, since it says whether the scan's set of streams is
-        // final.
-        boolean isOutdated = view.getStreams().size() < feed.streamCount()
-                || query.getTable(feed.scan()).membershipVersion() < feed.membershipVersion();
+        boolean isOutdated = isOutdated(query, feed, view);
         ScanKey key = new ScanKey(feed.queryId(), feed.scan(), feed.region(), feed.membershipVersion(), isOutdated);
         RunningScan scan = scans.get(key);
         if (scan == null || scan.isClosed()) {
@@ -78,7 +76,7 @@ public final class ScanHost {
                     recomputations,
                     partitions,
                     query,
-                    feed.scan(),
+                    feed,
                     findOrCreateInput(createInputKey(query, feed, partition, view, isOutdated), view),
                     consumerFrontier);
             scans.put(key, scan);
@@ -143,6 +141,19 @@ public final class ScanHost {
     /** Applies a change of the catalog, after which an outdated scan may be current. */
     public void retainQueries(LongPredicate isRunning) {
         closeScans(key -> key.outdated() || !isRunning.test(key.queryId()));
+    }
+
+    /** Stable output needs a catalog as new as the consumer's, and every stream that it lists for the scan in the log. */
+    private static boolean isOutdated(DeployedQuery query, FeedId.Scan feed, PartitionView view) {
+        QueryStreams.Scan listed = query.getStreams().scans().get(feed.scan());
+        Set<TableEntry.Stream> loggedStreams = view.getStreams().stream()
+                .map(PartitionView.StreamView::getDefinition)
+                .collect(Collectors.toSet());
+        return listed.membershipVersion() < feed.membershipVersion()
+                || listed.streams().stream()
+                        .anyMatch(stream -> stream.region().equals(feed.region())
+                                && stream.membershipVersion() <= feed.membershipVersion()
+                                && !loggedStreams.contains(stream));
     }
 
     private boolean isPreferred(ScanKey key, RunningScan scan) {

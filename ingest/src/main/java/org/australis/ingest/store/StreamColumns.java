@@ -35,7 +35,7 @@ public final class StreamColumns {
         streamValues = buildColumn(table.streamColumn(), TableEntry.Stream::name);
         siteValues = buildColumn(table.siteColumn(), TableEntry.Stream::site);
         indexesByNumber.defaultReturnValue(-1);
-        for (int index = streams.size() - 1; index >= 0 && table.streamColumn() >= 0; index--) {
+        for (int index = 0; index < streams.size() && table.streamColumn() >= 0; index++) {
             if (streamValues instanceof Column.Bytes bytes) {
                 indexesByText.put(bytes.getString(index), index);
             } else {
@@ -62,7 +62,7 @@ public final class StreamColumns {
         return siteValues;
     }
 
-    /** Returns the index of the first stream that has the value of {@code column} at {@code row}, or -1. */
+    /** Returns the index of the newest stream that has the value of {@code column} at {@code row}, or -1. */
     public int findStreamIndex(Column column, int row) {
         if (column.isNull(row)) {
             return -1;

@@ -3,11 +3,13 @@ package org.australis.ingest.streams;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
@@ -20,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On the primary, makes the log and the table's catalog entry agree. It logs the streams that the catalog lists, and
- * finishes what a failed statement has left: streams that only the log has, and an unresolved fence.
+ * On the primary, makes the log and the table's catalog entry agree. It logs the streams that the catalog lists,
+ * resolves the fence of a failed statement, and closes the streams that only the log has. Earlier releases logged
+ * those for statements that then timed out or were refused.
  */
 public final class CatalogReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogReconciler.class);
@@ -37,6 +40,9 @@ public final class CatalogReconciler {
     private @Nullable Versions comparedVersions;
     private long repairNanos = Long.MAX_VALUE;
 
+    /** Committed streams whose absence from the catalog a transaction has confirmed. The local copy may be stale. */
+    private final BitSet unlistedStreams = new BitSet();
+
     public CatalogReconciler(Endpoint endpoint, Catalog catalog, Member member) {
         this.endpoint = endpoint;
         this.catalog = catalog;
@@ -44,6 +50,9 @@ public final class CatalogReconciler {
     }
 
     public void poll(Primary primary) {
+        StreamCoordinator.closeStreams(primary, member.getStore().getLogged(), unlistedStreams);
+        unlistedStreams.clear();
+
         CatalogSnapshot snapshot = catalog.getSnapshot();
         String tableName = member.getEntry().id().table();
         PartitionState committed = member.getStore().getCommitted();
@@ -64,41 +73,75 @@ public final class CatalogReconciler {
     private void logListedStreams(Primary primary, TableEntry table) {
         PartitionState logged = member.getStore().getLogged();
         List<TableEntry.Stream> missingStreams = new ArrayList<>();
-        BitSet duplicateStreams = new BitSet();
+        BitSet supersededStreams = new BitSet();
         for (TableEntry.Stream stream : table.streams()) {
             int index = logged.findStreamIndex(stream.name());
             boolean isLocal = stream.region().equals(member.getEntry().id().region());
-            if (isLocal && index < 0) {
+            boolean isSuperseded = index >= 0
+                    && !logged.getStream(index).getDefinition().equals(stream)
+                    && !(isLocal && hasRows(logged.getStream(index)));
+            if (isSuperseded) {
+                supersededStreams.set(index);
+            }
+            if (isLocal && (index < 0 || isSuperseded)) {
                 missingStreams.add(stream);
-            } else if (!isLocal && index >= 0) {
-                // Two statements created this name at once in different regions, and this one lost.
-                duplicateStreams.set(index);
             }
         }
+
+        StreamCoordinator.closeStreams(primary, logged, supersededStreams);
         if (!missingStreams.isEmpty()) {
             primary.append(new LogEntry.StreamCreation(missingStreams));
         }
-        StreamCoordinator.closeStreams(primary, logged, duplicateStreams);
+    }
+
+    private static boolean hasRows(StreamProgress stream) {
+        return stream.getRowsEnd() != Timestamps.BEGINNING;
+    }
+
+    /** Returns the committed, unclosed streams that have no logged rows and that {@code table} does not list. */
+    private BitSet findUnlistedStreams(TableEntry table) {
+        Set<TableEntry.Stream> listedStreams = Set.copyOf(table.streams());
+        BitSet indexes = new BitSet();
+        for (int index = 0;
+                index < member.getStore().getCommitted().getStreams().size();
+                index++) {
+            StreamProgress stream = member.getStore().getLogged().getStream(index);
+            indexes.set(
+                    index,
+                    stream.getState() != StreamState.CLOSED
+                            && !hasRows(stream)
+                            && !listedStreams.contains(stream.getDefinition()));
+        }
+        return indexes;
     }
 
     private void repairCatalog(CatalogSnapshot snapshot, TableEntry table) {
+        BitSet candidates = findUnlistedStreams(table);
         PartitionState committed = member.getStore().getCommitted();
         List<TableEntry.Stream> streams = StreamDefinitions.mergeStreams(
                 table,
                 committed.getStreams().stream()
+                        .filter(CatalogReconciler::hasRows)
                         .map(StreamProgress::getDefinition)
                         .toList());
+        // With the next version, no later stream has the definition of one that is closed here.
         long version = committed.getFences().stream()
                 .mapToLong(PartitionState.Fence::membershipVersion)
-                .reduce(table.membershipVersion(), Math::max);
-        if (streams.size() == table.streams().size() && version == table.membershipVersion()) {
+                .reduce(
+                        table.membershipVersion() + (candidates.isEmpty() && streams.equals(table.streams()) ? 0 : 1),
+                        Math::max);
+        if (version == table.membershipVersion()) {
             repairNanos = Long.MAX_VALUE;
             return;
         }
         repairNanos = endpoint.monotonicNanos() + 2 * Timestamps.SECOND;
         Futures.addCallbacks(
                 catalog.submit(StreamDefinitions.createTableUpdate(snapshot, table, version, streams)),
-                _ -> {},
+                isApplied -> {
+                    if (isApplied) {
+                        unlistedStreams.or(candidates);
+                    }
+                },
                 error -> LOG.debug(
                         "Cannot update table {}: {}", table.definition().name(), error.getMessage()));
     }

@@ -43,7 +43,11 @@ public final class PartitionCaller {
 
     /** Commits the fence of a membership version in every partition of a table. */
     public CompletableFuture<TableFence> commitFences(CatalogSnapshot snapshot, String table, long version) {
-        return Futures.collectAll(listPartitions(snapshot, table).stream()
+        return commitFences(listPartitions(snapshot, table), version);
+    }
+
+    CompletableFuture<TableFence> commitFences(List<PartitionEntry> partitions, long version) {
+        return Futures.collectAll(partitions.stream()
                         .map(entry -> call(
                                 entry.id(),
                                 StreamMethods.FENCE,

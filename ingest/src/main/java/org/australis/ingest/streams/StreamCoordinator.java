@@ -11,7 +11,6 @@ import java.util.function.IntToLongFunction;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
-import org.australis.ingest.NewStream;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.replication.Member;
@@ -93,36 +92,11 @@ public final class StreamCoordinator {
                     stream.getRowsEnd()));
         }
         StreamMethods.FenceResult result = new StreamMethods.FenceResult(
-                SiteTimes.computeLatest(logged, member.getClocks().getMedianTime()), streams);
+                request.id().region(),
+                fence.time(),
+                SiteTimes.computeLatest(logged, member.getClocks().getMedianTime()),
+                streams);
         return primary.awaitCommit().thenApply(_ -> result);
-    }
-
-    public CompletableFuture<StreamMethods.CreateResult> createStreams(StreamMethods.CreateRequest request) {
-        Primary primary = getPrimary();
-        PartitionState logged = store.getLogged();
-        if (request.streams().stream().anyMatch(stream -> logged.findStreamIndex(stream.name()) >= 0)) {
-            List<TableEntry.Stream> existing =
-                    request.streams().stream().map(this::getCreatedStream).toList();
-            return primary.awaitCommit().thenApply(_ -> new StreamMethods.CreateResult(existing));
-        }
-        long minStart = findStreams(request.siblings()).stream()
-                .mapToLong(index -> logged.getStream(index).getCoverage().getFrontier())
-                .reduce(Timestamps.END, Math::min);
-        long clockTime = member.getClocks().getMedianTime();
-        SiteTimes latest = SiteTimes.computeLatest(logged, clockTime);
-        // Siblings that are closed or far ahead give no useful start. A fence finds the one that the other regions
-        // allow.
-        if (SiteTimes.isImplausible(minStart, clockTime)
-                || latest.isAllImplausible()
-                || findFence(request.membershipVersion() + 1) != null) {
-            return CompletableFuture.completedFuture(new StreamMethods.CreateResult(List.of()));
-        }
-        List<TableEntry.Stream> created = request.streams().stream()
-                .map(stream -> StreamDefinitions.resolveStream(
-                        stream, minStart, latest.resolveTime(), request.membershipVersion()))
-                .toList();
-        primary.append(new LogEntry.StreamCreation(created));
-        return primary.awaitCommit().thenApply(_ -> new StreamMethods.CreateResult(created));
     }
 
     public CompletableFuture<Boolean> changeState(StreamMethods.StateRequest request) {
@@ -173,25 +147,13 @@ public final class StreamCoordinator {
         }
     }
 
-    /** Returns the stream that an earlier attempt of the same request has created. */
-    private TableEntry.Stream getCreatedStream(NewStream stream) {
-        int index = store.getLogged().findStreamIndex(stream.name());
-        if (index < 0
-                || !store.getLogged().getStream(index).getDefinition().site().equals(stream.site())) {
-            throw new AustralisException(
-                    AustralisException.Code.CONFLICT,
-                    "another statement is creating streams of the same names in "
-                            + member.getEntry().id());
-        }
-        return store.getLogged().getStream(index).getDefinition();
-    }
-
-    private BitSet findStreams(List<String> names) {
+    private BitSet findStreams(List<TableEntry.Stream> definitions) {
+        PartitionState logged = store.getLogged();
         BitSet streams = new BitSet();
-        for (String name : names) {
-            int index = store.getLogged().findStreamIndex(name);
-            if (index < 0) {
-                throw createUnavailableError("the log does not have stream '" + name + "' yet");
+        for (TableEntry.Stream definition : definitions) {
+            int index = logged.findStreamIndex(definition.name());
+            if (index < 0 || !logged.getStream(index).getDefinition().equals(definition)) {
+                throw createUnavailableError("the log does not have stream '" + definition.name() + "' yet");
             }
             streams.set(index);
         }

@@ -1,9 +1,13 @@
 package org.australis.ingest.streams;
 
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
@@ -12,10 +16,12 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.NewStream;
 import org.australis.ingest.replication.Probes;
 import org.australis.ingest.replication.ReplicaSetPlanner;
@@ -25,13 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adds streams to a table, at boundaries that no consumer can have passed. There are three ways:
- *
- * <ul>
- *   <li>No query reads the table: one catalog transaction, which fails if a query is created meanwhile.
- *   <li>An unclosed sibling holds back every scan that matches: an entry in the partition's log, then the catalog.
- *   <li>Otherwise: a fence in every partition, then one catalog transaction that resolves it.
- * </ul>
+ * Adds streams to a table, at boundaries that no consumer can have passed. A stream exists once the catalog lists it, and
+ * only then does its primary log it. If a query reads the table, that transaction resolves a fence, which has limited
+ * the stable output of every query that matches a new stream. See docs/ingest.md#streams.
  */
 public final class StreamCreator {
     private static final Logger LOG = LoggerFactory.getLogger(StreamCreator.class);
@@ -44,8 +46,8 @@ public final class StreamCreator {
     private final String tableName;
     private final List<NewStream> streams;
     private final CompletableFuture<List<TableEntry.Stream>> result = new CompletableFuture<>();
-    /** The streams once a partition's log has them. Only the catalog is then left to update. */
-    private List<TableEntry.Stream> loggedStreams = List.of();
+    /** The newest fence that this statement has requested in each table. */
+    private final Map<String, Long> fenceVersionsByTable = new TreeMap<>();
 
     private int attemptCount;
 
@@ -64,7 +66,7 @@ public final class StreamCreator {
             Endpoint endpoint, Catalog catalog, RegionTopology topology, String table, List<NewStream> streams) {
         StreamCreator creator = new StreamCreator(endpoint, catalog, topology, table, streams);
         creator.runAttempt();
-        return creator.result;
+        return creator.result.whenComplete((_, _) -> creator.resolveRemainingFences());
     }
 
     /** An attempt that yields no streams has met a concurrent change of the catalog. */
@@ -87,23 +89,17 @@ public final class StreamCreator {
 
     private CompletableFuture<List<TableEntry.Stream>> startAttempt(CatalogSnapshot snapshot) {
         TableEntry table = snapshot.get(TableEntry.KIND, tableName);
-        if (!loggedStreams.isEmpty()) {
-            return registerLoggedStreams();
-        }
+
         StreamDefinitions.checkStreamCount(snapshot, streams.size());
         StreamDefinitions.checkNewStreams(endpoint.config(), table, streams);
-        TableReaders readers = TableReaders.find(snapshot, table.definition());
-        if (readers.queries().isEmpty()) {
-            return planPartitions(snapshot)
-                    .thenCompose(partitions -> createWithoutReaders(snapshot, table, partitions));
-        }
-        return createBesideSiblings(table, readers).thenCompose(created -> {
-            loggedStreams = created;
-            return created.isEmpty()
-                    ? planPartitions(snapshot)
-                            .thenCompose(partitions -> createAtFence(snapshot, table, readers, partitions))
-                    : registerLoggedStreams();
-        });
+        return planPartitions(snapshot)
+                .thenCompose(partitions ->
+                        TableReaders.listQueries(snapshot, tableName).isEmpty()
+                                ? createWithoutReaders(snapshot, table, partitions)
+                                : endpoint.scheduler()
+                                        .offload(() -> TableReaders.find(snapshot, tableName, streams))
+                                        .thenCompose(readers ->
+                                                new FencedAttempt(snapshot, readers, partitions).fenceHomePartition()));
     }
 
     private CompletableFuture<List<TableEntry.Stream>> createWithoutReaders(
@@ -124,89 +120,131 @@ public final class StreamCreator {
                 });
     }
 
-    private CompletableFuture<List<TableEntry.Stream>> createBesideSiblings(TableEntry table, TableReaders readers) {
-        String region = streams.getFirst().region();
-        List<TableEntry.Stream> candidates = table.streams().stream()
-                .filter(stream -> stream.region().equals(region))
-                .toList();
-        if (candidates.isEmpty()
-                || streams.stream().anyMatch(stream -> !stream.region().equals(region))) {
-            return CompletableFuture.completedFuture(List.of());
-        }
-        PartitionId id = new PartitionId(tableName, region);
-        return endpoint.scheduler()
-                .offload(() -> readers.findSiblings(streams, candidates))
-                .thenCompose(siblings -> caller.call(
-                        id,
-                        StreamMethods.CREATE,
-                        new StreamMethods.CreateRequest(id, table.membershipVersion(), streams, siblings),
-                        PartitionCaller.COMMIT_TIMEOUT_NANOS))
-                .thenApply(StreamMethods.CreateResult::streams);
-    }
+    /** Fences more partitions until every matching query is limited, or is known to have ended. */
+    private final class FencedAttempt {
+        private final CatalogSnapshot snapshot;
+        private final TableEntry table;
+        private final TableReaders readers;
+        private final List<PartitionEntry> newPartitions;
+        private final Map<String, TableFence> fencesByTable = new TreeMap<>();
 
-    private CompletableFuture<List<TableEntry.Stream>> registerLoggedStreams() {
-        CatalogSnapshot snapshot = catalog.getSnapshot();
-        TableEntry table = snapshot.get(TableEntry.KIND, tableName);
-        List<TableEntry.Stream> merged = StreamDefinitions.mergeStreams(table, loggedStreams);
-        Set<TableEntry.Stream> mergedSet = new HashSet<>(merged);
-        for (TableEntry.Stream stream : loggedStreams) {
-            if (!mergedSet.contains(stream)) {
-                throw StreamDefinitions.createDuplicateError(tableName, stream.name());
+        FencedAttempt(CatalogSnapshot snapshot, TableReaders readers, List<PartitionEntry> newPartitions) {
+            this.snapshot = snapshot;
+            this.readers = readers;
+            this.newPartitions = newPartitions;
+            table = snapshot.get(TableEntry.KIND, tableName);
+        }
+
+        /** The partition of the new streams suffices if every matching scan reads an unclosed stream in it. */
+        CompletableFuture<List<TableEntry.Stream>> fenceHomePartition() {
+            String region = streams.getFirst().region();
+            PartitionEntry home = snapshot.find(PartitionEntry.KIND, new PartitionId(tableName, region).toString());
+            if (home == null
+                    || streams.stream().anyMatch(stream -> !stream.region().equals(region))
+                    || readers.addsRegion()) {
+                return fenceTables(Set.of(tableName));
             }
+
+            return commitFence(tableName, List.of(home))
+                    .thenCompose(_ -> computeConstraint())
+                    .thenCompose(constraint -> {
+                        long minStart = Math.max(
+                                constraint.minStart(),
+                                getFence().findOutputLimit(table.streams()).orElse(Timestamps.END));
+                        // Streams that are closed or far ahead give no useful start, and other regions may allow an
+                        // earlier one.
+                        return constraint.unlimitedQueries().isEmpty()
+                                        && !getFence().isImplausible(minStart)
+                                ? resolveFences(minStart, List.of(), Transaction.create())
+                                : fenceTables(Set.of(tableName));
+                    });
         }
-        return catalog.submit(StreamDefinitions.createTableUpdate(snapshot, table, table.membershipVersion(), merged))
-                .thenApply(applied -> applied ? loggedStreams : List.of());
+
+        private CompletableFuture<List<TableEntry.Stream>> fenceTables(Collection<String> names) {
+            return Futures.collectAll(names.stream()
+                            .map(name -> commitFence(name, PartitionCaller.listPartitions(snapshot, name)))
+                            .toList())
+                    .thenCompose(_ -> computeConstraint())
+                    .thenCompose(this::extendOrResolveFences);
+        }
+
+        private CompletableFuture<List<TableEntry.Stream>> extendOrResolveFences(TableReaders.Constraint constraint) {
+            List<String> otherTables = constraint.unlimitedQueries().stream()
+                    .flatMap(query -> query.plan().scans().stream())
+                    .map(QueryPlan.Scan::table)
+                    .distinct()
+                    .filter(name -> !fencesByTable.containsKey(name))
+                    .toList();
+            if (!otherTables.isEmpty()) {
+                return fenceTables(otherTables);
+            }
+
+            // A query retains no rows in a partition until it reads a stream there.
+            Transaction transaction = Transaction.create();
+            transaction.requireUnchanged(snapshot, TrimLimitEntry.KIND, tableName);
+            long latestTime = Math.max(getFence().resolveLatestTime(), TrimLimitEntry.findLimit(snapshot, tableName));
+            return resolveFences(
+                    Math.max(constraint.minStart(), latestTime), constraint.unlimitedQueries(), transaction);
+        }
+
+        private CompletableFuture<List<TableEntry.Stream>> resolveFences(
+                long minStart, List<QueryEntry> endedQueries, Transaction transaction) {
+            long version = table.membershipVersion() + 1;
+            List<TableEntry.Stream> existing =
+                    StreamDefinitions.mergeStreams(table, getFence().listStreamsWithRows());
+            StreamDefinitions.checkNewStreams(
+                    endpoint.config(), new TableEntry(table.definition(), version, existing), streams);
+            List<TableEntry.Stream> created =
+                    resolveStreams(minStart, getFence().resolveLatestTime(), version);
+            for (String name : fencesByTable.keySet()) {
+                TableEntry fenced = snapshot.get(TableEntry.KIND, name);
+                List<TableEntry.Stream> nextStreams = name.equals(tableName)
+                        ? Stream.concat(existing.stream(), created.stream()).toList()
+                        : fenced.streams();
+                transaction.requireUnchanged(snapshot, TableEntry.KIND, name);
+                transaction.put(
+                        TableEntry.KIND,
+                        name,
+                        new TableEntry(fenced.definition(), fenced.membershipVersion() + 1, nextStreams));
+            }
+            for (QueryEntry query : endedQueries) {
+                transaction.requireUnchanged(snapshot, QueryEntry.KIND, query.name());
+                transaction.put(QueryEntry.KIND, query.name(), TableReaders.markEnded(snapshot, query));
+            }
+            return submitCreation(snapshot, transaction, newPartitions, created);
+        }
+
+        private CompletableFuture<TableFence> commitFence(String name, List<PartitionEntry> partitions) {
+            long version = snapshot.get(TableEntry.KIND, name).membershipVersion() + 1;
+            fenceVersionsByTable.put(name, version);
+            return caller.commitFences(partitions, version).thenApply(fence -> {
+                fencesByTable.put(name, fence);
+                return fence;
+            });
+        }
+
+        private CompletableFuture<TableReaders.Constraint> computeConstraint() {
+            return endpoint.scheduler().offload(() -> readers.computeConstraint(fencesByTable));
+        }
+
+        private TableFence getFence() {
+            return Objects.requireNonNull(fencesByTable.get(tableName));
+        }
     }
 
-    private CompletableFuture<List<TableEntry.Stream>> createAtFence(
-            CatalogSnapshot snapshot, TableEntry table, TableReaders readers, List<PartitionEntry> newPartitions) {
-        long version = table.membershipVersion() + 1;
-        return caller.commitFences(snapshot, tableName, version)
-                .thenCompose(fence -> endpoint.scheduler()
-                        .offload(() -> readers.findMinStart(streams, fence))
-                        .thenCompose(
-                                minStart -> resolveFence(snapshot, table, readers, newPartitions, fence, minStart)))
-                .whenComplete((_, error) -> {
-                    if (error != null) {
-                        Futures.addCallbacks(
-                                catalog.submit(
-                                        StreamDefinitions.createTableUpdate(snapshot, table, version, table.streams())),
-                                _ -> {},
-                                cause -> LOG.warn(
-                                        "Cannot resolve fence {} of table {}: {}",
-                                        version,
-                                        tableName,
-                                        cause.getMessage()));
-                    }
-                });
-    }
-
-    private CompletableFuture<List<TableEntry.Stream>> resolveFence(
-            CatalogSnapshot snapshot,
-            TableEntry table,
-            TableReaders readers,
-            List<PartitionEntry> newPartitions,
-            TableFence fence,
-            long minStart) {
-        long version = table.membershipVersion() + 1;
-        long time = Math.max(minStart, fence.resolveLatestTime());
-        // A log may have streams that were created beside a sibling and that the catalog does not list yet.
-        TableEntry fencedTable =
-                new TableEntry(table.definition(), version, StreamDefinitions.mergeStreams(table, fence.listStreams()));
-        StreamDefinitions.checkNewStreams(endpoint.config(), fencedTable, streams);
-        List<TableEntry.Stream> created = resolveStreams(time, time, version);
-        Set<String> closedNames = Set.copyOf(fence.listClosedNames());
-        return endpoint.scheduler()
-                .offload(() -> readers.finishClosedScans(fencedTable.streams(), closedNames, table.membershipVersion()))
-                .thenCompose(changedQueries -> {
-                    Transaction transaction = StreamDefinitions.createTableUpdate(
-                            snapshot, table, version, StreamDefinitions.mergeStreams(fencedTable, created));
-                    for (QueryEntry query : changedQueries) {
-                        transaction.requireUnchanged(snapshot, QueryEntry.KIND, query.name());
-                        transaction.put(QueryEntry.KIND, query.name(), query);
-                    }
-                    return submitCreation(snapshot, transaction, newPartitions, created);
-                });
+    /** Resolves the fences of failed attempts without new streams. If that fails, the primaries do so after a timeout. */
+    private void resolveRemainingFences() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        fenceVersionsByTable.forEach((name, version) -> {
+            TableEntry table = snapshot.find(TableEntry.KIND, name);
+            if (table != null && table.membershipVersion() < version) {
+                Futures.addCallbacks(
+                        catalog.submit(StreamDefinitions.createTableUpdate(snapshot, table, version, table.streams())),
+                        _ -> {},
+                        cause ->
+                                LOG.warn("Cannot resolve fence {} of table {}: {}", version, name, cause.getMessage()));
+            }
+        });
     }
 
     private CompletableFuture<List<TableEntry.Stream>> submitCreation(

@@ -54,12 +54,11 @@ final class StreamDefinitions {
         Map<String, Integer> countsByRegion = new HashMap<>();
         for (int index = 0; index < allStreams.size(); index++) {
             TableEntry.Stream stream = allStreams.get(index);
-            int firstIndex = table.definition().streamColumn() < 0
+            int newestIndex = table.definition().streamColumn() < 0
                     ? index
                     : columns.findStreamIndex(columns.getStreamValues(), index);
-            if (!names.add(stream.name()) || firstIndex != index) {
-                throw createDuplicateError(
-                        table.definition().name(), allStreams.get(firstIndex).name());
+            if (!names.add(stream.name()) || newestIndex != index) {
+                throw createDuplicateError(table.definition().name(), stream.name());
             }
             String siteRegion = regionsBySite.computeIfAbsent(stream.site(), _ -> stream.region());
             if (!stream.site().isEmpty() && !siteRegion.equals(stream.region())) {
@@ -92,11 +91,15 @@ final class StreamDefinitions {
                 stream.name(), stream.site(), stream.region(), Math.max(start, minStart), membershipVersion);
     }
 
-    /** Returns the streams of {@code table} followed by those of {@code streams} whose names it lacks. */
+    /**
+     * Returns the streams of {@code table} with the logged {@code streams}, which have rows and which a forced recovery
+     * may have removed from the catalog. A name stays in the region that the catalog lists.
+     */
     static List<TableEntry.Stream> mergeStreams(TableEntry table, List<TableEntry.Stream> streams) {
         Map<String, TableEntry.Stream> streamsByName = new LinkedHashMap<>();
         table.streams().forEach(stream -> streamsByName.put(stream.name(), stream));
-        streams.forEach(stream -> streamsByName.putIfAbsent(stream.name(), stream));
+        streams.forEach(stream -> streamsByName.merge(
+                stream.name(), stream, (listed, logged) -> listed.region().equals(logged.region()) ? logged : listed));
         return List.copyOf(streamsByName.values());
     }
 
@@ -110,7 +113,7 @@ final class StreamDefinitions {
         return transaction;
     }
 
-    static AustralisException createDuplicateError(String table, String stream) {
+    private static AustralisException createDuplicateError(String table, String stream) {
         return new AustralisException(
                 AustralisException.Code.CONFLICT, "stream '" + stream + "' already exists in table '" + table + "'");
     }

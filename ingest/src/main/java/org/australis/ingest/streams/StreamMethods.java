@@ -3,7 +3,6 @@ package org.australis.ingest.streams;
 import java.util.List;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
-import org.australis.ingest.NewStream;
 import org.australis.ingest.StreamState;
 import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus;
@@ -17,8 +16,7 @@ public final class StreamMethods {
 
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
-    public static final RpcMethod<CreateRequest, CreateResult> CREATE =
-            new RpcMethod<>("ingest_create", CreateRequest.class, CreateResult.class);
+
     public static final RpcMethod<StateRequest, Boolean> CHANGE_STATE =
             new RpcMethod<>("ingest_change_state", StateRequest.class, Boolean.class);
     /** Any holder answers. */
@@ -40,8 +38,12 @@ public final class StreamMethods {
     /** Commits a fence. */
     public record FenceRequest(PartitionId id, long membershipVersion) {}
 
-    /** A committed fence, with the streams of the log. */
-    public record FenceResult(SiteTimes latest, List<FencedStream> streams) {}
+    /**
+     * A committed fence, with the streams of the log.
+     *
+     * @param time no scan of the partition advances its stable output beyond it until the fence is resolved
+     */
+    public record FenceResult(String region, long time, SiteTimes latest, List<FencedStream> streams) {}
 
     /**
      * A stream at a fence.
@@ -51,18 +53,9 @@ public final class StreamMethods {
      */
     public record FencedStream(TableEntry.Stream definition, boolean closed, long limit, long rowsEnd) {}
 
-    /**
-     * Creates streams without a fence.
-     *
-     * @param siblings streams that every scan which reads a new stream also reads. One of them must be unclosed.
-     */
-    public record CreateRequest(
-            PartitionId id, long membershipVersion, List<NewStream> streams, List<String> siblings) {}
-
-    /** The committed streams, or none if a fence is needed. */
-    public record CreateResult(List<TableEntry.Stream> streams) {}
-
     /** Changes the state of streams. With no state, it only waits until their creation is committed. */
     public record StateRequest(
-            PartitionId id, List<String> streams, @Nullable StreamState state) {}
+            PartitionId id,
+            List<TableEntry.Stream> streams,
+            @Nullable StreamState state) {}
 }

@@ -2,113 +2,155 @@ package org.australis.ingest.streams;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.NewStream;
 
-/** The running scans of a table. The methods are pure and may be slow, so they are offloaded from the event loop. */
-record TableReaders(TableDefinition table, List<QueryEntry> queries) {
-    static TableReaders find(CatalogSnapshot snapshot, TableDefinition table) {
-        return new TableReaders(
-                table,
-                snapshot.list(QueryEntry.KIND).stream()
-                        .filter(query -> (!query.dropped() || DrainEntry.find(snapshot, query) != null)
-                                && query.plan().scans().stream()
-                                        .anyMatch(scan -> scan.table().equals(table.name())))
-                        .toList());
+/**
+ * The running queries that match new streams of a table. {@link #find} and {@link #computeConstraint} are pure and may
+ * be slow, so they are offloaded from the event loop.
+ */
+final class TableReaders {
+    /**
+     * What some fences allow.
+     *
+     * @param minStart the earliest start of the new streams that changes no stable output
+     * @param unlimitedQueries those that read no unclosed stream in a fenced partition. If all partitions of their tables are fenced, they have ended.
+     */
+    record Constraint(long minStart, List<QueryEntry> unlimitedQueries) {}
+
+    /** A scan that matches new streams in {@code regions}. */
+    private record Match(QueryEntry query, QueryStreams streams, int scan, Set<String> regions) {
+        boolean hasEnded() {
+            return query.scans().get(scan).lastMembershipVersion() != Long.MAX_VALUE;
+        }
+
+        List<TableEntry.Stream> listStreamsInRegions() {
+            return streams.scans().get(scan).streams().stream()
+                    .filter(stream -> regions.contains(stream.region()))
+                    .toList();
+        }
     }
 
-    /** Returns the names of those {@code candidates} that every scan which matches a new stream also matches. */
-    List<String> findSiblings(List<NewStream> newStreams, List<TableEntry.Stream> candidates) {
-        List<TableEntry.Stream> siblings = new ArrayList<>(candidates);
-        for (QueryEntry query : queries) {
-            for (QueryPlan.Scan scan : query.plan().scans()) {
-                if (scan.table().equals(table.name())) {
-                    StreamMatcher matcher = StreamMatcher.compile(table, scan.streamPredicate());
-                    if (newStreams.stream().anyMatch(stream -> matcher.matches(stream.name(), stream.site()))) {
-                        siblings.removeIf(stream -> !matcher.matches(stream.name(), stream.site()));
+    private final String table;
+    private final List<Match> matches;
+
+    private TableReaders(String table, List<Match> matches) {
+        this.table = table;
+        this.matches = matches;
+    }
+
+    /** Returns the queries that scan {@code table} and may still compute output. */
+    static List<QueryEntry> listQueries(CatalogSnapshot snapshot, String table) {
+        return snapshot.list(QueryEntry.KIND).stream()
+                .filter(query -> (!query.dropped() || DrainEntry.find(snapshot, query) != null)
+                        && query.plan().scans().stream()
+                                .anyMatch(scan -> scan.table().equals(table)))
+                .toList();
+    }
+
+    static TableReaders find(CatalogSnapshot snapshot, String table, List<NewStream> newStreams) {
+        List<Match> matches = new ArrayList<>();
+        for (QueryEntry query : listQueries(snapshot, table)) {
+            List<StreamMatcher> matchers = IntStream.range(0, query.scans().size())
+                    .mapToObj(scan -> QueryStreams.compileMatcher(snapshot, query, scan))
+                    .toList();
+            QueryStreams streams = QueryStreams.find(snapshot, query, matchers::get);
+            for (int scan = 0; scan < matchers.size(); scan++) {
+                if (query.plan().scans().get(scan).table().equals(table)) {
+                    StreamMatcher matcher = matchers.get(scan);
+                    Set<String> regions = newStreams.stream()
+                            .filter(stream -> matcher.matches(stream.name(), stream.site()))
+                            .map(NewStream::region)
+                            .collect(Collectors.toSet());
+                    if (!regions.isEmpty()) {
+                        matches.add(new Match(query, streams, scan, regions));
                     }
                 }
             }
         }
-        return siblings.stream().map(TableEntry.Stream::name).toList();
+        return new TableReaders(table, matches);
     }
 
-    /** Returns the earliest start of new streams that changes no stable output of a scan that matches one of them. */
-    long findMinStart(List<NewStream> newStreams, TableFence fence) {
+    /** Returns {@code query} without the streams that are created after {@code snapshot}. */
+    static QueryEntry markEnded(CatalogSnapshot snapshot, QueryEntry query) {
+        List<QueryEntry.ScanAssignment> assignments = new ArrayList<>();
+        for (int scan = 0; scan < query.scans().size(); scan++) {
+            QueryEntry.ScanAssignment assignment = query.scans().get(scan);
+            TableEntry table =
+                    snapshot.get(TableEntry.KIND, query.plan().scans().get(scan).table());
+            assignments.add(new QueryEntry.ScanAssignment(
+                    assignment.deadlineNanos(),
+                    Math.min(assignment.lastMembershipVersion(), table.membershipVersion())));
+        }
+        return query.withScans(assignments);
+    }
+
+    /** Returns whether a scan that will read a new stream has no stream yet in the regions of those that it matches. */
+    boolean addsRegion() {
+        return matches.stream()
+                .anyMatch(match ->
+                        !match.hasEnded() && match.listStreamsInRegions().isEmpty());
+    }
+
+    Constraint computeConstraint(Map<String, TableFence> fencesByTable) {
         long minStart = Timestamps.BEGINNING;
-        for (QueryEntry query : queries) {
-            for (int index = 0; index < query.scans().size(); index++) {
-                QueryPlan.Scan scan = query.plan().scans().get(index);
-                if (scan.table().equals(table.name())) {
-                    long lastVersion = query.scans().get(index).lastMembershipVersion();
-                    minStart = Math.max(minStart, findMinStart(scan, lastVersion, newStreams, fence));
-                }
+        Map<Long, QueryEntry> unlimitedQueries = new TreeMap<>();
+        for (Match match : matches) {
+            if (match.streams().awaitsFirstStream() && !match.hasEnded()) {
+                continue;
             }
+
+            OptionalLong limit = match.hasEnded() ? OptionalLong.empty() : findQueryLimit(match, fencesByTable);
+            if (limit.isEmpty() && !match.hasEnded()) {
+                unlimitedQueries.put(match.query().id(), match.query());
+            }
+            // An ended query ignores new streams by reading their partitions only up to their start.
+            minStart = Math.max(
+                    minStart,
+                    limit.orElseGet(() -> Objects.requireNonNull(fencesByTable.get(table))
+                            .findRowsEnd(match.listStreamsInRegions())));
         }
-        return minStart;
+        return new Constraint(minStart, List.copyOf(unlimitedQueries.values()));
     }
 
-    /** A scan whose streams are all closed ignores new ones, by reading its partition only up to their start. */
-    private long findMinStart(QueryPlan.Scan scan, long lastVersion, List<NewStream> newStreams, TableFence fence) {
-        StreamMatcher matcher = StreamMatcher.compile(table, scan.streamPredicate());
-        Set<String> regions = newStreams.stream()
-                .filter(stream -> matcher.matches(stream.name(), stream.site()))
-                .map(NewStream::region)
-                .collect(Collectors.toSet());
-        if (regions.isEmpty()) {
-            return Timestamps.BEGINNING;
-        }
-        Predicate<TableEntry.Stream> matches =
-                stream -> stream.membershipVersion() <= lastVersion && matcher.matches(stream.name(), stream.site());
-        return fence.findOutputLimit(matches)
-                .orElseGet(() -> fence.findRowsEnd(matches.and(stream -> regions.contains(stream.region()))));
+    /** Every stage that reads a scan waits for all scans of its query, so any of them can limit it. */
+    private static OptionalLong findQueryLimit(Match match, Map<String, TableFence> fencesByTable) {
+        OptionalLong ownLimit = findScanLimit(match, match.scan(), fencesByTable);
+        return ownLimit.isPresent()
+                ? ownLimit
+                : IntStream.range(0, match.query().scans().size())
+                        .boxed()
+                        .flatMapToLong(scan -> findScanLimit(match, scan, fencesByTable).stream())
+                        .min();
     }
 
-    /**
-     * Returns the changed entries of the queries that have a scan whose streams are all closed. Such a scan may have
-     * ended, so it ignores the streams of versions after {@code membershipVersion}.
-     */
-    List<QueryEntry> finishClosedScans(
-            List<TableEntry.Stream> streams, Set<String> closedNames, long membershipVersion) {
-        List<QueryEntry> changedQueries = new ArrayList<>();
-        for (QueryEntry query : queries) {
-            List<QueryEntry.ScanAssignment> assignments = new ArrayList<>(query.scans());
-            for (int index = 0; index < assignments.size(); index++) {
-                QueryEntry.ScanAssignment assignment = assignments.get(index);
-                if (assignment.lastMembershipVersion() == Long.MAX_VALUE
-                        && isClosed(query.plan().scans().get(index), streams, closedNames)) {
-                    assignments.set(
-                            index, new QueryEntry.ScanAssignment(assignment.deadlineNanos(), membershipVersion));
-                }
-            }
-            if (!assignments.equals(query.scans())) {
-                changedQueries.add(query.withScans(assignments));
-            }
+    private static OptionalLong findScanLimit(Match match, int scan, Map<String, TableFence> fencesByTable) {
+        QueryEntry query = match.query();
+        TableFence fence = fencesByTable.get(query.plan().scans().get(scan).table());
+        if (fence == null) {
+            return OptionalLong.empty();
         }
-        return changedQueries;
-    }
 
-    private boolean isClosed(QueryPlan.Scan scan, List<TableEntry.Stream> streams, Set<String> closedNames) {
-        if (closedNames.isEmpty() || !scan.table().equals(table.name())) {
-            return false;
-        }
-        StreamMatcher matcher = StreamMatcher.compile(table, scan.streamPredicate());
-        Predicate<TableEntry.Stream> matches = stream -> matcher.matches(stream.name(), stream.site());
-        return streams.stream()
-                        .filter(stream -> closedNames.contains(stream.name()))
-                        .anyMatch(matches)
-                && streams.stream()
-                        .filter(stream -> !closedNames.contains(stream.name()))
-                        .noneMatch(matches);
+        OptionalLong limit =
+                fence.findOutputLimit(match.streams().scans().get(scan).streams());
+        // A temporal join reads its versions up to the start of its other input without waiting for that input.
+        long inputStart = query.computeInputStart(new QueryPlan.StageInput(true, scan));
+        return limit.isPresent() && inputStart > query.computeInputStart(new QueryPlan.StageInput(true, match.scan()))
+                ? OptionalLong.of(Math.max(limit.getAsLong(), inputStart))
+                : limit;
     }
 }

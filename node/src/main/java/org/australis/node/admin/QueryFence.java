@@ -3,16 +3,16 @@ package org.australis.node.admin;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
-import org.australis.engine.StreamMatcher;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.streams.PartitionCaller;
 import org.australis.ingest.streams.TableFence;
@@ -51,29 +51,19 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
                 .toList();
     }
 
-    /** Returns whether a scan matches no stream, which has kept the query from producing any stable output. */
+    /** Returns whether a scan without a stream has kept the query from producing any stable output. */
     static boolean hasEmptyScan(CatalogSnapshot snapshot, QueryEntry query) {
-        return IntStream.range(0, query.scans().size())
-                .anyMatch(scan -> listStreamNames(snapshot, query, scan).isEmpty());
+        return QueryStreams.find(snapshot, query).awaitsFirstStream();
     }
 
     /** Returns whether the fence limits the query's output. It does not if all streams were closed before it. */
     boolean limitsQuery(CatalogSnapshot snapshot, QueryEntry query) {
-        return streamFencedScans(query)
-                .anyMatch(scan -> !Set.copyOf(getFence(query, scan).listClosedNames())
-                        .containsAll(listStreamNames(snapshot, query, scan)));
+        return findOutputLimit(snapshot, query).isPresent();
     }
 
     /** Returns the latest time of the tables, or a later one that the query's stable output may have reached. */
     long computeBoundary(CatalogSnapshot snapshot, QueryEntry query) {
-        long outputLimit = streamFencedScans(query)
-                .boxed()
-                .flatMapToLong(scan -> {
-                    Set<String> names = Set.copyOf(listStreamNames(snapshot, query, scan));
-                    return getFence(query, scan).findOutputLimit(stream -> names.contains(stream.name())).stream();
-                })
-                .min()
-                .orElse(Timestamps.BEGINNING);
+        long outputLimit = findOutputLimit(snapshot, query).orElse(Timestamps.BEGINNING);
         return fencesByTable.values().stream()
                 .mapToLong(TableFence::resolveLatestTime)
                 .reduce(outputLimit, Math::max);
@@ -90,15 +80,14 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
                 .filter(scan -> !query.plan().readsVersions(new QueryPlan.StageInput(true, scan)));
     }
 
-    private static List<String> listStreamNames(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
-        QueryPlan.Scan scan = query.plan().scans().get(scanIndex);
-        TableEntry table = snapshot.get(TableEntry.KIND, scan.table());
-        StreamMatcher matcher = StreamMatcher.compile(table.definition(), scan.streamPredicate());
-        return table.streams().stream()
-                .filter(stream -> stream.membershipVersion()
-                                <= query.scans().get(scanIndex).lastMembershipVersion()
-                        && matcher.matches(stream.name(), stream.site()))
-                .map(TableEntry.Stream::name)
-                .toList();
+    private OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query) {
+        QueryStreams streams = QueryStreams.find(snapshot, query);
+        return streamFencedScans(query)
+                .boxed()
+                .flatMapToLong(
+                        scan -> getFence(query, scan)
+                                .findOutputLimit(streams.scans().get(scan).streams())
+                                .stream())
+                .min();
     }
 }

@@ -1,0 +1,84 @@
+package org.australis.catalog.metadata;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.QueryPlan;
+
+/**
+ * The streams that a query reads. They are a function of the catalog alone; see docs/ingest.md#streams.
+ *
+ * @param scans parallel to the scans of the plan
+ */
+public record QueryStreams(List<Scan> scans) {
+    /**
+     * The streams of one scan.
+     *
+     * @param awaitsFirstStream whether the query has no stable output because this scan has no stream
+     */
+    public record Scan(long membershipVersion, List<TableEntry.Stream> streams, boolean awaitsFirstStream) {
+        public SortedMap<String, List<TableEntry.Stream>> groupByRegion() {
+            return streams.stream()
+                    .collect(Collectors.groupingBy(TableEntry.Stream::region, TreeMap::new, Collectors.toList()));
+        }
+
+        /** Returns the earliest start of the streams in {@code region}, or {@code Timestamps.END} if it has none. */
+        public long findStart(String region) {
+            return streams.stream()
+                    .filter(stream -> stream.region().equals(region))
+                    .mapToLong(TableEntry.Stream::start)
+                    .reduce(Timestamps.END, Math::min);
+        }
+    }
+
+    public static QueryStreams find(CatalogSnapshot snapshot, QueryEntry query) {
+        return find(snapshot, query, scan -> compileMatcher(snapshot, query, scan));
+    }
+
+    /** {@code matchers} returns the result of {@link #compileMatcher} for a scan index. */
+    public static QueryStreams find(CatalogSnapshot snapshot, QueryEntry query, IntFunction<StreamMatcher> matchers) {
+        List<TableEntry> tables = query.plan().scans().stream()
+                .map(scan -> snapshot.get(TableEntry.KIND, scan.table()))
+                .toList();
+        List<List<TableEntry.Stream>> streamsByScan = new ArrayList<>();
+        boolean hasEventStream = false;
+        for (int scan = 0; scan < tables.size(); scan++) {
+            StreamMatcher matcher = matchers.apply(scan);
+            long lastVersion = query.scans().get(scan).lastMembershipVersion();
+            List<TableEntry.Stream> streams = tables.get(scan).streams().stream()
+                    .filter(stream ->
+                            stream.membershipVersion() <= lastVersion && matcher.matches(stream.name(), stream.site()))
+                    .toList();
+            streamsByScan.add(streams);
+            // The versions of a temporal join produce no output by themselves.
+            hasEventStream |= !streams.isEmpty() && !query.plan().readsVersions(new QueryPlan.StageInput(true, scan));
+        }
+
+        List<Scan> scans = new ArrayList<>();
+        for (int scan = 0; scan < tables.size(); scan++) {
+            TableEntry table = tables.get(scan);
+            List<TableEntry.Stream> streams = streamsByScan.get(scan);
+            scans.add(new Scan(
+                    table.membershipVersion(),
+                    streams,
+                    table.streams().isEmpty() || (streams.isEmpty() && !hasEventStream)));
+        }
+        return new QueryStreams(List.copyOf(scans));
+    }
+
+    public static StreamMatcher compileMatcher(CatalogSnapshot snapshot, QueryEntry query, int scanIndex) {
+        QueryPlan.Scan scan = query.plan().scans().get(scanIndex);
+        return StreamMatcher.compile(snapshot.get(TableEntry.KIND, scan.table()).definition(), scan.streamPredicate());
+    }
+
+    /** Returns whether no stage has stable output yet: a table has no stream, or the query matches none. */
+    public boolean awaitsFirstStream() {
+        return scans.stream().anyMatch(Scan::awaitsFirstStream);
+    }
+}
