@@ -108,7 +108,7 @@ final class ArithmeticOperators {
         List<Expression> operands = arguments.mapAll(arguments::getNumber);
         DataType left = operands.get(0).type();
         DataType right = operands.get(1).type();
-        DataType type = Types.findCommonType(left, right);
+        DataType type = Types.findCappedCommonType(left, right);
         if (type.kind() == Kind.DECIMAL) {
             type = switch (function) {
                 case ADD, SUBTRACT -> Types.createDecimal(Types.countIntegerDigits(type) + 1, type.scale(), type);

@@ -35,15 +35,37 @@ final class LogicFunctions {
             Expression isEqual = compareValues(ScalarFunction.EQUAL, arguments.get(0), arguments.get(1));
             return FunctionTable.bindCall("CASE", List.of(isEqual, Literals.NULL, arguments.get(0)));
         });
-        for (ScalarFunction function :
-                List.of(ScalarFunction.COALESCE, ScalarFunction.GREATEST, ScalarFunction.LEAST)) {
-            table.addFunction(function.name(), 1, UNLIMITED, arguments -> {
-                DataType type = Types.findCommonType(arguments.values());
-                List<Expression> values = Lists.map(arguments.values(), value -> Types.castValue(value, type));
-                return values.size() == 1 ? values.getFirst() : createCall(function, type, values);
-            });
+        for (ScalarFunction function : List.of(ScalarFunction.GREATEST, ScalarFunction.LEAST)) {
+            table.addFunction(function.name(), 1, UNLIMITED, arguments -> bindInCommonType(function, arguments));
         }
+        table.addFunction("COALESCE", 1, UNLIMITED, LogicFunctions::bindCoalesce);
         table.addAlias("IFNULL", "COALESCE");
+    }
+
+    private static Expression bindInCommonType(ScalarFunction function, Arguments arguments) {
+        DataType type = Types.findCommonType(arguments.values());
+        List<Expression> values = Lists.map(arguments.values(), value -> Types.castValue(value, type));
+        return values.size() == 1 ? values.getFirst() : createCall(function, type, values);
+    }
+
+    /** A value that can overflow the common type is tested before its cast, whose failure would select the next value. */
+    private static Expression bindCoalesce(Arguments arguments) {
+        DataType type = Types.findCommonType(arguments.values());
+        List<Expression> tested = arguments.values().subList(0, arguments.size() - 1);
+        boolean canOverflow = type.kind() == DataType.Kind.DECIMAL
+                && tested.stream()
+                        .anyMatch(value -> Types.isExact(value.type())
+                                && Types.countIntegerDigits(value.type()) > Types.countIntegerDigits(type));
+        if (!canOverflow) {
+            return bindInCommonType(ScalarFunction.COALESCE, arguments);
+        }
+        List<Expression> branches = new ArrayList<>();
+        for (Expression value : tested) {
+            branches.add(createPredicate(ScalarFunction.IS_NOT_NULL, value));
+            branches.add(value);
+        }
+        branches.add(arguments.values().getLast());
+        return FunctionTable.bindCall("CASE", branches);
     }
 
     static Expression negatePredicate(Expression predicate) {

@@ -54,6 +54,27 @@ public final class Types {
         return new DataType(Kind.DECIMAL, Math.clamp((long) integerDigitCount + scale, 1, maxPrecision), scale, false);
     }
 
+    /** Returns a DECIMAL that has all these digits, up to 38. */
+    private static DataType createCommonDecimal(int integerDigitCount, int scale, DataType... operands) {
+        return Arrays.stream(operands).anyMatch(DataType::isArbitraryDecimal)
+                ? DataType.ARBITRARY_DECIMAL
+                : new DataType(
+                        Kind.DECIMAL,
+                        Math.clamp((long) integerDigitCount + scale, 1, DataType.MAX_WIDE_PRECISION),
+                        scale,
+                        false);
+    }
+
+    /** Returns the common type under the cap of {@link #createDecimal}. It holds every value that both types hold. */
+    public static DataType findCappedCommonType(DataType first, DataType second) {
+        DataType common = findCommonType(first, second);
+        return common.kind() == Kind.DECIMAL
+                ? createDecimal(countIntegerDigits(common), common.scale(), first, second)
+                        .withNullable(common.nullable())
+                : common;
+    }
+
+    /** Returns the type that holds the values of either type. For exact numbers, it has at most 38 digits. */
     public static DataType findCommonType(DataType first, DataType second) {
         DataType common;
         if (first.kind() == second.kind()
@@ -67,7 +88,7 @@ public final class Types {
         } else if (isInteger(first) && isInteger(second)) {
             common = DataType.BIGINT;
         } else {
-            common = createDecimal(
+            common = createCommonDecimal(
                     Math.max(countIntegerDigits(first), countIntegerDigits(second)),
                     Math.max(first.scale(), second.scale()),
                     first,
@@ -92,7 +113,7 @@ public final class Types {
                 int scale = NumberParser.parseDecimal(text, common.toString())
                         .stripTrailingZeros()
                         .scale();
-                common = createDecimal(
+                common = createCommonDecimal(
                         countIntegerDigits(common),
                         Math.clamp(scale, common.scale(), DataType.MAX_WIDE_PRECISION),
                         common);

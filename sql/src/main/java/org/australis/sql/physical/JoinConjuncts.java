@@ -55,9 +55,14 @@ record JoinConjuncts(
                 Lists.concatenate(left, impliedLeft), Lists.concatenate(right, impliedRight), condition, above);
     }
 
-    /** Restates the filters of one key column for the equal column of the other input, which lets both prune streams. */
+    /**
+     * Restates the filters of one key column for the equal column of the other input, which lets both prune streams. The types
+     * must be equal too, because an expression such as a cast to text can tell equal values of two types apart.
+     */
     private static List<Expression> transferFilters(List<Expression> filters, Expression source, Expression target) {
-        if (!(source instanceof Expression.ColumnReference) || !(target instanceof Expression.ColumnReference)) {
+        if (!(source instanceof Expression.ColumnReference)
+                || !(target instanceof Expression.ColumnReference)
+                || !source.type().withNullable(true).equals(target.type().withNullable(true))) {
             return List.of();
         }
         return Lists.map(

@@ -20,7 +20,7 @@ record JoinKey(Expression left, Expression right) {
             Expression left = operands.getFirst();
             Expression right = operands.getLast();
             if (isOnSide(left, leftCount, true) && isOnSide(right, leftCount, false)) {
-                DataType type = Types.findCommonType(left.type(), right.type());
+                DataType type = Types.findCappedCommonType(left.type(), right.type());
                 return new JoinKey(
                         convertKey(left, type), convertKey(Expressions.shiftColumns(right, -leftCount), type));
             }
