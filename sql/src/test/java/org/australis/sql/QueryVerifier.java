@@ -98,6 +98,12 @@ final class QueryVerifier implements AutoCloseable {
                 }
             }
         }
+        String reordered = reverseWindowKeys(select);
+        if (!reordered.equals(select)) {
+            QueryPlan plan = TestTables.planQuery(reordered);
+            digests.add(RowHash.computeDigest(runFromStart(plan, Timestamps.BEGINNING)));
+            startDigests.add(RowHash.computeDigest(runFromStart(plan, start)));
+        }
         assertThat(digests)
                 .as("digests of the rows and result times of %s", select)
                 .hasSize(1);
@@ -105,6 +111,12 @@ final class QueryVerifier implements AutoCloseable {
                 .as("digests from start %d of %s", start, select)
                 .hasSize(1);
         return expected.size();
+    }
+
+    /** Returns a query that must have the same rows and result times. */
+    private static String reverseWindowKeys(String select) {
+        return select.replace("BY window_start, window_end", "BY window_end, window_start")
+                .replaceAll("(l.window_start = s.window_start) AND (l.window_end = s.window_end)", "$2 AND $1");
     }
 
     /** Checks that a start only removes rows, and that the planned lookback is enough. */

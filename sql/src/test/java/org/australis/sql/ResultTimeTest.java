@@ -71,6 +71,41 @@ class ResultTimeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT window_end FROM w QUALIFY ROW_NUMBER() OVER (PARTITION BY %s ORDER BY x DESC) <= 1",
+                "SELECT window_end, COUNT(*) FILTER (WHERE ts >= window_end - INTERVAL '0.5' SECOND) FROM w GROUP BY %s",
+                "SELECT window_end, SUM(x) OVER (PARTITION BY %s) FROM w",
+                "SELECT window_end, LEAD(x) OVER (PARTITION BY %s ORDER BY x) FROM w",
+                "SELECT window_end FROM peaks LEFT JOIN (SELECT * FROM peaks WHERE x > 1000) b USING (%s)",
+                "SELECT window_end FROM w LEFT JOIN (SELECT * FROM w WHERE x > 1000) b USING (%s)"
+            })
+    void emitsCumulativeWindowAtItsEndInEitherKeyOrder(String select) {
+        String inputs = """
+                WITH w AS (SELECT * FROM TABLE(CUMULATE(TABLE a, DESCRIPTOR(ts), INTERVAL '0.5' SECOND, INTERVAL '4' SECOND))),
+                     peaks AS (SELECT window_start, window_end, MAX(x) AS x FROM w GROUP BY window_start, window_end)
+                """;
+        for (String keys : List.of("window_start, window_end", "window_end, window_start")) {
+            Batch result = runQuery(inputs + select.formatted(keys), Timestamps.BEGINNING);
+            assertThat(IntStream.range(0, result.rowCount())
+                            .mapToLong(row -> result.times()[row] - result.getLongs(0)[row]))
+                    .as(keys)
+                    .containsOnly(-1L);
+        }
+    }
+
+    @Test
+    void emitsUnmatchedRowAtEndOfTighterJoinBound() {
+        Batch result = runQuery("""
+                WITH w AS (SELECT * FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(ts), INTERVAL '1' HOUR)))
+                SELECT ts FROM w l WHERE NOT EXISTS (SELECT 1 FROM w s WHERE s.window_start = l.window_start
+                  AND s.ts BETWEEN l.ts AND l.ts + INTERVAL '1' SECOND AND s.x > 1000)""", Timestamps.BEGINNING);
+        assertThat(IntStream.range(0, result.rowCount())
+                        .mapToLong(row -> result.times()[row] - result.getLongs(0)[row]))
+                .containsOnly(Timestamps.SECOND);
+    }
+
     @Test
     void omitsWindowThatBeganBeforeStart() {
         Batch result = runQuery(

@@ -11,6 +11,7 @@ import org.australis.core.schema.DataType;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Expressions;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
@@ -23,7 +24,21 @@ final class JoinPlanner {
     private final OperatorPlanner planner;
 
     /** The bounds of a right time column minus a left one. */
-    private record Interval(int leftColumn, int rightColumn, long lower, long upper) {}
+    private record Interval(int leftColumn, int rightColumn, long lower, long upper) {
+        Interval swapInputs() {
+            return new Interval(/* leftColumn= */ rightColumn, /* rightColumn= */ leftColumn, -upper, -lower);
+        }
+
+        /** Returns the range of a right row's result time minus that of a left row which it can match. */
+        long computeWidth(RowTimes left, RowTimes right) {
+            return upper - lower + left.getOffsetRange(leftColumn) + right.getOffsetRange(rightColumn);
+        }
+
+        /** Returns the instant, relative to the left column, at which all matches of a left row are known. */
+        TimeColumn computeEnd(RowTimes right) {
+            return new TimeColumn(leftColumn, upper + right.getMaxOffset(rightColumn));
+        }
+    }
 
     JoinPlanner(OperatorPlanner planner) {
         this.planner = planner;
@@ -150,7 +165,10 @@ final class JoinPlanner {
         return Lists.map(sides, side -> applySelection(shared, side.mapExpressions(columns::mapOperand)));
     }
 
-    /** Returns the narrowest interval that the stated ones and the relations within each input imply together. */
+    /**
+     * Returns the interval that is narrowest in result time, of those that the stated ones and the relations within each
+     * input imply together. Of equally narrow ones, it is the one that ends first.
+     */
     private Interval chooseInterval(List<Interval> stated, List<PlanNode> inputs, Position position) {
         RowTimes left = planner.getTimes(inputs.getFirst());
         RowTimes right = planner.getTimes(inputs.getLast());
@@ -164,7 +182,7 @@ final class JoinPlanner {
                         "no pair of rows can satisfy the time bounds of the join; check their order and signs");
             }
         }
-        Optional<Interval> narrowest = stated.stream()
+        List<Interval> candidates = stated.stream()
                 .filter(item -> left.isBounded(item.leftColumn()) && right.isBounded(item.rightColumn()))
                 .map(item -> new Interval(
                         item.leftColumn(),
@@ -172,7 +190,15 @@ final class JoinPlanner {
                         -pairs.getMaxDifference(item.leftColumn(), offset + item.rightColumn()),
                         pairs.getMaxDifference(offset + item.rightColumn(), item.leftColumn())))
                 .filter(item -> RowTimes.isUsableDuration(item.lower()) && RowTimes.isUsableDuration(item.upper()))
-                .min(Comparator.comparingLong(item -> item.upper() - item.lower()));
+                .toList();
+        List<TimeColumn> leftEnds = Lists.map(candidates, item -> item.computeEnd(right));
+        List<TimeColumn> rightEnds =
+                Lists.map(candidates, item -> item.swapInputs().computeEnd(left));
+        Optional<Interval> narrowest = candidates.stream()
+                .min(Comparator.comparingLong((Interval item) -> item.computeWidth(left, right))
+                        .thenComparingLong(item -> left.computeMaxLag(item.computeEnd(right), leftEnds))
+                        .thenComparingLong(
+                                item -> right.computeMaxLag(item.swapInputs().computeEnd(left), rightEnds)));
         if (narrowest.isPresent()) {
             return narrowest.get();
         }

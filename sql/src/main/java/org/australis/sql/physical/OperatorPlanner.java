@@ -97,10 +97,12 @@ public final class OperatorPlanner {
     /** Returns the key that determines earliest when a group is complete, and refuses keys that have no time column. */
     TimeColumn requireTimeKey(PlanNode input, List<Integer> keys, String clause, Position position) {
         RowTimes inputTimes = getTimes(input);
-        return keys.stream()
-                .filter(inputTimes::isBounded)
-                .min(Comparator.comparingLong(key -> inputTimes.getMaxOffset(key) - inputTimes.getMinOffset(key)))
-                .map(key -> new TimeColumn(key, inputTimes.getMaxOffset(key)))
+        List<TimeColumn> candidates = Lists.map(
+                Lists.filter(keys, inputTimes::isBounded), key -> new TimeColumn(key, inputTimes.getMaxOffset(key)));
+        // Both window columns of CUMULATE have the same range, but window_end is complete first.
+        return candidates.stream()
+                .min(Comparator.comparingLong((TimeColumn key) -> inputTimes.getOffsetRange(key.index()))
+                        .thenComparingLong(key -> inputTimes.computeMaxLag(key, candidates)))
                 .orElseThrow(
                         () -> position.createError(clause + " includes no time column, so no group is ever complete"
                                 + " and the state would grow without bound; include window_start and window_end of TUMBLE, HOP or"

@@ -9,6 +9,7 @@ import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.ScalarFunction;
+import org.australis.engine.plan.TimeColumn;
 import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Literals;
 
@@ -93,6 +94,23 @@ public final class RowTimes {
                 .mapToLong(result -> -bounds.getBound(getVariable(column), result))
                 .max()
                 .orElseThrow();
+    }
+
+    /** Returns the longest time from a row's result time until all rows with its value of a bounded column are known. */
+    public long getOffsetRange(int column) {
+        return getMaxOffset(column) - getMinOffset(column);
+    }
+
+    /**
+     * Returns how much later than the earliest of {@code candidates} the instant {@code time} can be. Each instant is the value
+     * of a bounded column plus its offset.
+     */
+    public long computeMaxLag(TimeColumn time, List<TimeColumn> candidates) {
+        return candidates.stream()
+                .mapToLong(other -> Timestamps.add(
+                        getMaxDifference(time.index(), other.index()), time.maxOffset() - other.maxOffset()))
+                .max()
+                .orElse(0);
     }
 
     /** Returns a duration that divides every value of a tracked column. */
