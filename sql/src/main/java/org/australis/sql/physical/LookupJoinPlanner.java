@@ -75,6 +75,13 @@ final class LookupJoinPlanner {
         PlanNode input = planner.planRelation(join.left(), columns.createSelection(conjuncts.left()));
         Expression condition = Expressions.combineConjuncts(Lists.map(residual, columns::mapExpression));
         PairLimit limit = join.mapLimit(value -> columns.mapExpression(Expressions.replaceColumns(value, inline)));
+        if (limit != null) {
+            // The operator sees every column of the table, but only those that the query uses may break a tie.
+            List<PairLimit.Term> tieBreakers = Lists.map(
+                    tableSelection.projections(),
+                    value -> new PairLimit.Term(columns.mapExpression(value), false, false));
+            limit = new PairLimit(Lists.concatenate(limit.order(), tieBreakers), limit.count());
+        }
         PlanNode node;
         if (right.input() instanceof Relation.Snapshot snapshot) {
             TimeColumn time = planner.requireTimeColumn(

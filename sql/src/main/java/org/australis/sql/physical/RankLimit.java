@@ -58,6 +58,7 @@ final class RankLimit {
         if (number == null || !(value instanceof Expression.ColumnReference reference) || reference.index() != column) {
             return NO_LIMIT;
         }
-        return Math.max(0, number.setScale(0, RoundingMode.CEILING).longValue()) - (isStrict ? 1 : 0);
+        BigDecimal clamped = number.max(BigDecimal.ZERO).min(BigDecimal.valueOf(NO_LIMIT));
+        return clamped.setScale(0, RoundingMode.CEILING).longValueExact() - (isStrict ? 1 : 0);
     }
 }
