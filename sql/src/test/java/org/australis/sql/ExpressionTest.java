@@ -95,6 +95,12 @@ class ExpressionTest {
             REGEXP_EXTRACT('CB07_step2.trigger', 'CB([0-9]+)', 1) => 07
             REGEXP_EXTRACT(dec, 'x') => NULL
             REGEXP_REPLACE(dec, '([0-9])0', '<$1>') => -<0>:<3>
+            REGEXP_REPLACE('J0437', '(?P<prefix>PSR )?J', '${prefix}') => 0437
+            REGEXP_REPLACE('PSR J0437', '(?P<prefix>PSR )?J', '${prefix}$0$12\\$1$') => PSR PSR JPSR 2$1$0437
+            REGEXP_REPLACE('a𝛼b', 'x*', '-') => -a-𝛼-b-
+            REGEXP_REPLACE('aa a', '^a|\\b', '-') => -a- -a-
+            REGEXP_REPLACE(dec, '(0)', '$2') => NULL
+            REGEXP_REPLACE(dec, '(0)', '${name}') => NULL
             REGEXP(REPEAT('a', 5000), '(a*)*b') => false
             DATE_FORMAT(TIMESTAMP '1969-12-31 23:59:59.123456', 'yyyyMMdd HH:mm:ss.SSSSSS') => 19691231 23:59:59.123456
             TO_TIMESTAMP(1798761600.000001) => 2027-01-01T00:00:00.000001Z
@@ -110,6 +116,7 @@ class ExpressionTest {
             REGEXP_LIKE(dec, '((a{1000}){1000}){1000}') => exceeds 10000
             REGEXP_LIKE(dec, value) => must be a text literal
             DATE_FORMAT(DATE '2027-01-01', 'bb') => is not a date pattern
+            DATE_FORMAT(DATE '2027-01-01', 'ppHmm') => is not a date pattern
             """)
     void refusesBadPattern(String text, String expectedMessage) {
         assertThatThrownBy(() -> evaluateText(text))

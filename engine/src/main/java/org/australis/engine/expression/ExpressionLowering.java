@@ -132,6 +132,7 @@ final class ExpressionLowering {
             case REGEXP_LIKE -> library.callMethod(RegularExpression.class, "containsMatch");
             case REGEXP_EXTRACT -> library.callMethod(RegularExpression.class, "extractGroup");
             case REGEXP_REPLACE -> library.callMethod(RegularExpression.class, "replaceMatches");
+            case REGEXP_REPLACE_V1 -> library.callMethod(RegularExpression.class, "replaceMatchesV1");
             case DATE_FORMAT -> library.callMethod(TimestampFormat.class, "formatTimestamp");
             case LIKE -> lowerLike(appendDefault(operands, 3, ""));
             case EXTRACT -> lowerExtract(first, operands.get(1), type);

@@ -110,7 +110,11 @@ public enum ScalarFunction {
     /** Text, a pattern and a group index. The result is empty if there is no match. */
     REGEXP_EXTRACT,
     /** Text, a pattern and a replacement. */
+    @JsonProperty("REGEXP_REPLACE_V2")
     REGEXP_REPLACE,
+    /** Inserts "null" for a named group that is not part of the match, and lets an empty match split a surrogate pair. */
+    @JsonProperty("REGEXP_REPLACE")
+    REGEXP_REPLACE_V1,
     /** A TIMESTAMP and a pattern. */
     DATE_FORMAT,
     /** Text, a pattern and an optional escape character. */

@@ -45,7 +45,31 @@ public final class RegularExpression {
         return Text.encode(group == null ? "" : group);
     }
 
+    /** RE2/J's own loop continues inside a surrogate pair after an empty match, so this one sets each search's start. */
     public static Text replaceMatches(Text text, Pattern pattern, Text replacement) throws EvaluationException {
+        String input = text.toString();
+        Matcher matcher = pattern.matcher(input);
+        ReplacementTemplate template = new ReplacementTemplate(replacement.toString(), pattern);
+        StringBuilder result = new StringBuilder();
+        int copiedLength = 0;
+        int searchStart = 0;
+        while (matcher.find(searchStart)) {
+            result.append(input, copiedLength, matcher.start());
+            template.appendReplacement(result, matcher);
+            copiedLength = matcher.end();
+            if (matcher.start() == input.length()) {
+                break;
+            }
+            searchStart = matcher.start() < copiedLength ? copiedLength : input.offsetByCodePoints(copiedLength, 1);
+        }
+        Text replaced =
+                Text.encode(result.append(input, copiedLength, input.length()).toString());
+        TextFunctions.checkLength(replaced.length());
+        return replaced;
+    }
+
+    /** {@code REGEXP_REPLACE_V1}, which only stored plans contain. */
+    public static Text replaceMatchesV1(Text text, Pattern pattern, Text replacement) throws EvaluationException {
         Matcher matcher = pattern.matcher(text.toString());
         String template = replacement.toString();
         long referenceCount =

@@ -17,6 +17,10 @@ public final class TimestampFormat {
         } catch (IllegalArgumentException exception) {
             throw new EvaluationException(
                     Values.quoteText(pattern.toString()) + " is not a date pattern: " + exception.getMessage());
+        } catch (ClassCastException exception) {
+            // DateTimeFormatterBuilder throws this for a padded number that another number follows directly.
+            throw new EvaluationException(Values.quoteText(pattern.toString())
+                    + " is not a date pattern: a field that 'p' pads needs a separator before the next number");
         }
     }
 
