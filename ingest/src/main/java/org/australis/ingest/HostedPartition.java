@@ -155,8 +155,8 @@ final class HostedPartition implements Member.Listener {
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(retentionStart);
         store.getLog().scrubNextRecords(endpoint.capacities().blockBytes());
-        if (member.getEntry().members().size() > 1) {
-            store.removeDamagedChunks();
+        if (member.getEntry().listHolders().size() > 1) {
+            store.removeDamagedEntries();
         }
     }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.australis.catalog.Catalog;
@@ -48,6 +49,9 @@ public final class IngestService implements LocalPartitions {
     private final Map<PartitionId, HostedPartition> partitions = new LinkedHashMap<>();
     /** The latest entry that the catalog or a peer has reported, for each partition whose table is known. */
     private final Map<PartitionId, PartitionEntry> entries = new HashMap<>();
+
+    /** The entries of the partitions that could not be opened, as on a full disk. */
+    private final Map<PartitionId, PartitionEntry> unopenedEntries = new HashMap<>();
 
     private final Router router = new Router();
     private Scheduler.@Nullable Timer pollTimer;
@@ -167,8 +171,9 @@ public final class IngestService implements LocalPartitions {
                             maxChunkBytes));
         } catch (UncheckedIOException | AustralisException exception) {
             LOG.error("Cannot open ingest partition {}: {}", entry.id(), exception.getMessage());
-            // The next report of the entry tries again.
+            // The next report of the entry tries again too.
             entries.remove(entry.id());
+            scheduleOpening(entry);
             return;
         }
         if (pollTimer == null) {
@@ -177,10 +182,27 @@ public final class IngestService implements LocalPartitions {
         }
     }
 
+    private void scheduleOpening(PartitionEntry entry) {
+        if (!unopenedEntries.containsKey(entry.id())) {
+            endpoint.scheduler()
+                    .schedule(
+                            endpoint.timeouts().sessionTimeoutNanos(),
+                            () -> learnEntry(Objects.requireNonNull(unopenedEntries.remove(entry.id()))));
+        }
+        unopenedEntries.merge(entry.id(), entry, (known, reported) -> reported.supersedes(known) ? reported : known);
+    }
+
+    /** An entry that is no later than the log is outdated: the copy has lost its membership file, and the catalog copy is old. */
+    private boolean isReleased(Member member) {
+        return !member.getEntry().listHolders().contains(endpoint.name())
+                && member.getEntry().epoch()
+                        > member.getStore().getLogged().getLastPosition().term().epoch();
+    }
+
     private void pollPartitions() {
         for (HostedPartition partition : List.copyOf(partitions.values())) {
             PartitionEntry entry = partition.getMember().getEntry();
-            if (entry.listHolders().contains(endpoint.name())) {
+            if (!isReleased(partition.getMember())) {
                 partition.poll();
                 reopenIfDamaged(partition);
             } else {
@@ -263,6 +285,11 @@ public final class IngestService implements LocalPartitions {
         @Override
         public @Nullable Member findMember(PartitionId id) {
             return IngestService.this.findMember(id);
+        }
+
+        @Override
+        public boolean hasCopy(PartitionId id) {
+            return directories.hasCopy(id);
         }
 
         @Override

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.Catalog;
@@ -118,7 +119,7 @@ public final class StreamAdministration {
                 .thenApply(snapshot -> snapshot.get(PartitionEntry.KIND, id.toString()))
                 .thenCompose(entry -> Probes.probeNodes(
                         endpoint.rpc(),
-                        entry.members(),
+                        entry.listHolders(),
                         new Probes.Request(id, entry, Term.NONE, false),
                         DESCRIBE_TIMEOUT_NANOS))
                 .thenCompose(statuses -> {
@@ -128,17 +129,27 @@ public final class StreamAdministration {
                                 "ingest partition " + id + " has a primary and needs no recovery");
                     }
                     String node = statuses.entrySet().stream()
-                            .filter(status -> !status.getValue().diskStalled())
-                            .max(Comparator.comparing(
-                                    status -> status.getValue().lastPosition()))
+                            .filter(status -> status.getValue().lastPosition().index() > 0)
+                            .max(Map.Entry.comparingByValue(Comparator.comparing(Probes.Status::lastPosition)
+                                    .thenComparing(StreamAdministration::hasWorkingDisk)))
                             .orElseThrow(() -> new AustralisException(
                                     AustralisException.Code.UNAVAILABLE,
-                                    "no member of ingest partition " + id + " answers and has a working disk"))
+                                    "no node that answers has a copy of ingest partition " + id))
                             .getKey();
+                    if (!hasWorkingDisk(Objects.requireNonNull(statuses.get(node)))) {
+                        throw new AustralisException(
+                                AustralisException.Code.UNAVAILABLE,
+                                "the most complete copy of ingest partition " + id + " is on node " + node
+                                        + ", whose disk is full or stalled; repair that disk, or stop the node to accept the loss");
+                    }
                     return endpoint.rpc()
                             .call(node, StreamMethods.FORCE_TRUST, id, DESCRIBE_TIMEOUT_NANOS)
                             .thenApply(_ -> node);
                 });
+    }
+
+    private static boolean hasWorkingDisk(Probes.Status status) {
+        return !status.diskStalled() && !status.diskFull();
     }
 
     private CompletableFuture<Void> callPrimaries(String table, List<String> streamNames, @Nullable StreamState state) {

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
+import org.australis.core.io.UnreadableDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -321,7 +322,10 @@ final class BufferedFile implements Storage.File {
             }
             OpenFile.readAt(readChannel, position, target, offset, length);
         } catch (IOException exception) {
-            throw createReadError(position, length, exception);
+            // A failure to open the file, as at the limit of descriptors, says nothing about its content.
+            throw readChannel == null
+                    ? createReadError(position, length, exception)
+                    : new UnreadableDataException(context.root().resolve(path).toString(), position, length, exception);
         } finally {
             queue.recordBlocking(startNanos);
         }

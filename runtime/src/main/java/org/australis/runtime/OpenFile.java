@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.australis.core.io.Storage;
+import org.australis.core.io.UnreadableDataException;
 
 /**
  * The state that all handles of one file share. At most one fsync is in progress. The requests that arrive meanwhile
@@ -99,8 +100,7 @@ final class OpenFile implements Storage.File {
         try {
             readAt(channel, position, target, offset, length);
         } catch (IOException exception) {
-            throw new UncheckedIOException(
-                    "cannot read " + length + " bytes at position " + position + " of " + path, exception);
+            throw new UnreadableDataException(path.toString(), position, length, exception);
         }
     }
 

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.australis.core.io.UnreadableDataException;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one simulated file, and which of them are durable. */
@@ -29,6 +30,7 @@ final class FileContent {
     private final List<Overwrite> unwrittenOverwrites = new ArrayList<>();
 
     private long overwriteCount;
+    private long unreadablePosition = -1;
 
     private record Range(int start, int end) {}
 
@@ -135,7 +137,15 @@ final class FileContent {
             throw new UncheckedIOException(new IOException(
                     "cannot read " + length + " bytes at position " + position + " of a file of " + size + " bytes"));
         }
+        if (position <= unreadablePosition && unreadablePosition < position + length) {
+            throw new UnreadableDataException(
+                    "a simulated file", position, length, new IOException("Input/output error"));
+        }
         System.arraycopy(bytes, (int) position, target, offset, length);
+    }
+
+    void setUnreadablePosition(long position) {
+        unreadablePosition = position;
     }
 
     void truncate(long newSize) {

@@ -151,6 +151,12 @@ public final class SimulatedDisk {
         corrupted = true;
     }
 
+    /** Fails each read that covers the byte at {@code position}, as a bad sector does. */
+    public void failReads(String path, long position) {
+        Objects.requireNonNull(files.get(path)).setUnreadablePosition(position);
+        corrupted = true;
+    }
+
     public long getFileSize(String path) {
         return Objects.requireNonNull(files.get(path)).size();
     }

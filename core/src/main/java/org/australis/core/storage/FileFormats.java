@@ -14,7 +14,8 @@ public final class FileFormats {
 
     public static final FileFormat INGEST_CHECKPOINT = new FileFormat("AICP", 1);
 
-    public static final FileFormat INGEST_MEMBERSHIP = new FileFormat("AIMB", 1);
+    /** Version 2 has the end of the trimmed entries. */
+    public static final FileFormat INGEST_MEMBERSHIP = new FileFormat("AIMB", 2, 1);
 
     public static final FileFormat INGEST_DIGESTS = new FileFormat("AIDG", 1);
 

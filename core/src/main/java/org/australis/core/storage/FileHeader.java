@@ -23,10 +23,11 @@ record FileHeader(String magic, int version, boolean hasSyncMarker) {
 
     /** Returns null if the header is incomplete or damaged. */
     static @Nullable FileHeader tryRead(Storage.File file) {
-        if (file.size() < BYTES) {
+        byte[] bytes = file.size() < BYTES ? null : RecordFile.tryReadRange(file, 0, BYTES);
+        if (bytes == null) {
             return null;
         }
-        WireReader reader = new WireReader(RecordFile.readRange(file, 0, BYTES));
+        WireReader reader = new WireReader(bytes);
         byte[] magic = reader.readRaw(MAGIC_BYTES);
         int encodedVersion = reader.readInt();
         int versionByte = encodedVersion & 0xFF;
@@ -49,7 +50,7 @@ record FileHeader(String magic, int version, boolean hasSyncMarker) {
      */
     static boolean isUnwritten(Storage.File file) {
         int length = Math.clamp(file.size() - BYTES, 0, Long.BYTES);
-        return length == 0 || Arrays.equals(RecordFile.readRange(file, BYTES, length), new byte[length]);
+        return length == 0 || Arrays.equals(RecordFile.tryReadRange(file, BYTES, length), new byte[length]);
     }
 
     void write(WireWriter writer) {

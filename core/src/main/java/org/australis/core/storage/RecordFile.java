@@ -10,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
+import org.australis.core.io.UnreadableDataException;
 import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -138,8 +139,13 @@ public final class RecordFile {
 
     /** Keeps a damaged file as {@code PATH.damaged}, for an operator to inspect, and returns that path. */
     public static String quarantineFile(Storage storage, String path, AustralisException cause) {
+        return quarantineFile(storage, path, cause, () -> {});
+    }
+
+    /** Like the other overload, and calls back when the new name is durable. */
+    public static String quarantineFile(Storage storage, String path, AustralisException cause, Runnable callback) {
         LOG.error("Renaming {} to {}{}: {}", path, path, DAMAGED_SUFFIX, cause.getMessage());
-        storage.rename(path, path + DAMAGED_SUFFIX, () -> {});
+        storage.rename(path, path + DAMAGED_SUFFIX, callback);
         return path + DAMAGED_SUFFIX;
     }
 
@@ -182,7 +188,7 @@ public final class RecordFile {
             visitor.visit(position, payload);
             position += RECORD_OVERHEAD_BYTES + payload.length;
         }
-        if (hasSyncMarker() ? position < syncedSize : hasValidSuccessor(position)) {
+        if (hasSyncMarker() ? position < syncedSize : hasDamageEvidence(position)) {
             throw AustralisException.corrupt(
                     path + " has a truncated or corrupt record at byte " + position + ", in data that had been synced");
         }
@@ -263,7 +269,7 @@ public final class RecordFile {
     }
 
     public @Nullable ChunkedBytes tryReadChunks(long position) {
-        List<byte[]> parts = tryReadParts(file, position, size(), ChunkedBytes.CHUNK_BYTES);
+        List<byte[]> parts = tryReadParts(file, position, size(), ChunkedBytes.CHUNK_BYTES, 0);
         return parts == null
                 ? null
                 : ChunkedBytes.concatenateParts(
@@ -285,38 +291,55 @@ public final class RecordFile {
     /** Returns the unverified size of the record at {@code position}, with its overhead, or 0 if it cannot be one. */
     public int readRecordSize(long position) {
         long availableBytes = size() - position - RECORD_OVERHEAD_BYTES;
-        int length = availableBytes < 0 ? -1 : new WireReader(readRange(file, position, Integer.BYTES)).readInt();
+        byte[] prefix = availableBytes < 0 ? null : tryReadRange(file, position, Integer.BYTES);
+        int length = prefix == null ? -1 : new WireReader(prefix).readInt();
         return length < 0 || length > availableBytes ? 0 : RECORD_OVERHEAD_BYTES + length;
     }
 
+    /** Returns the payload of the record at {@code position} if its only damage is one flipped bit of its length. */
+    public byte @Nullable [] tryReadWithCorrectedLength(long position) {
+        for (int bit = 0; bit < Integer.SIZE; bit++) {
+            List<byte[]> parts = tryReadParts(file, position, size(), Integer.MAX_VALUE, 1 << bit);
+            if (parts != null) {
+                return parts.getFirst();
+            }
+        }
+        return null;
+    }
+
     static byte @Nullable [] tryRead(Storage.File file, long position, long size) {
-        List<byte[]> parts = tryReadParts(file, position, size, Integer.MAX_VALUE);
+        List<byte[]> parts = tryReadParts(file, position, size, Integer.MAX_VALUE, 0);
         return parts == null ? null : parts.getFirst();
     }
 
-    /** Returns the payload in at least one array, or null if there is no valid record. */
-    private static @Nullable List<byte[]> tryReadParts(Storage.File file, long position, long size, int maxPartBytes) {
+    /** Returns the payload in at least one array, or null if there is no valid record. {@code lengthMask} inverts bits of its length. */
+    private static @Nullable List<byte[]> tryReadParts(
+            Storage.File file, long position, long size, int maxPartBytes, int lengthMask) {
         long availableBytes = size - position - RECORD_OVERHEAD_BYTES;
-        if (availableBytes < 0) {
+        byte[] prefix = availableBytes < 0 ? null : tryReadRange(file, position, RECORD_OVERHEAD_BYTES);
+        if (prefix == null) {
             return null;
         }
-        byte[] prefix = readRange(file, position, RECORD_OVERHEAD_BYTES);
-        WireReader reader = new WireReader(prefix);
-        int length = reader.readInt();
+        ByteBuffer fields = ByteBuffer.wrap(prefix).order(ByteOrder.LITTLE_ENDIAN);
+        int length = fields.getInt(0) ^ lengthMask;
         if (length < 0 || length > availableBytes) {
             return null;
         }
+        fields.putInt(0, length);
         CRC32C checksum = startChecksum(prefix);
         List<byte[]> parts = new ArrayList<>(1);
         int offset = 0;
         do {
-            byte[] part =
-                    readRange(file, position + RECORD_OVERHEAD_BYTES + offset, Math.min(maxPartBytes, length - offset));
+            byte[] part = tryReadRange(
+                    file, position + RECORD_OVERHEAD_BYTES + offset, Math.min(maxPartBytes, length - offset));
+            if (part == null) {
+                return null;
+            }
             checksum.update(part);
             parts.add(part);
             offset += part.length;
         } while (offset < length);
-        return reader.readInt() == (int) checksum.getValue() ? parts : null;
+        return fields.getInt(Integer.BYTES) == (int) checksum.getValue() ? parts : null;
     }
 
     /** Removes the record at {@code position} and all later ones. Call {@link #sync} and wait for it before appending. */
@@ -373,7 +396,20 @@ public final class RecordFile {
         closeIfIdle();
     }
 
-    static byte[] readRange(Storage.File file, long position, int length) {
+    /** Returns null if the disk cannot read the range. */
+    static byte @Nullable [] tryReadRange(Storage.File file, long position, int length) {
+        try {
+            return readRange(file, position, length);
+        } catch (UnreadableDataException exception) {
+            LOG.error(
+                    "Treating unreadable data as damaged: {}: {}",
+                    exception.getMessage(),
+                    String.valueOf(exception.getCause()));
+            return null;
+        }
+    }
+
+    private static byte[] readRange(Storage.File file, long position, int length) {
         byte[] bytes = new byte[length];
         file.read(position, bytes, 0, length);
         return bytes;
@@ -404,13 +440,17 @@ public final class RecordFile {
         }
     }
 
-    /** In a file without a marker, a valid record after an invalid one is the only evidence of damage. */
-    private boolean hasValidSuccessor(long position) {
+    /**
+     * Returns whether the invalid record at {@code position} of a file without a marker cannot be a torn write: it is
+     * unreadable, or a valid record follows it.
+     */
+    private boolean hasDamageEvidence(long position) {
         if (position + RECORD_OVERHEAD_BYTES > size()) {
             return false;
         }
-        int length = new WireReader(readRange(file, position, Integer.BYTES)).readInt();
-        return length >= 0 && tryRead(position + RECORD_OVERHEAD_BYTES + length) != null;
+        int recordBytes = readRecordSize(position);
+        return tryReadRange(file, position, Math.max(recordBytes, RECORD_OVERHEAD_BYTES)) == null
+                || (recordBytes > 0 && tryRead(position + recordBytes) != null);
     }
 
     /** Passes each part of the record to {@code partWriter}, with its offset. */

@@ -21,7 +21,10 @@ record SyncMarker(long syncedSize, int truncationCount) {
         if (file.size() < FileHeader.BYTES + BYTES) {
             return null;
         }
-        byte[] bytes = RecordFile.readRange(file, FileHeader.BYTES, BYTES);
+        byte[] bytes = RecordFile.tryReadRange(file, FileHeader.BYTES, BYTES);
+        if (bytes == null) {
+            return null;
+        }
         WireReader reader = new WireReader(bytes);
         SyncMarker marker = new SyncMarker(reader.readLong(), reader.readInt());
         return reader.readInt() == computeChecksum(bytes) ? marker : null;

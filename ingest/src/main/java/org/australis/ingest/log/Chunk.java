@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
@@ -64,11 +67,13 @@ public final class Chunk {
     public static Chunk create(Storage storage, String path, long firstIndex, long priorRowsEnd) {
         storage.delete(path);
         Chunk chunk = new Chunk(storage, path, firstIndex, priorRowsEnd);
-        WireWriter header = new WireWriter();
-        header.writeVarLong(firstIndex);
-        header.writeLong(priorRowsEnd);
         chunk.file = RecordFile.open(storage, path, FORMAT);
-        chunk.file.append(header.toByteArray());
+        try {
+            chunk.file.append(encodeHeader(firstIndex, priorRowsEnd));
+        } catch (UncheckedIOException exception) {
+            chunk.unload();
+            throw exception;
+        }
         return chunk;
     }
 
@@ -90,37 +95,32 @@ public final class Chunk {
                 chunk.scanEntries(file);
             }
             return chunk;
-        } catch (AustralisException exception) {
+        } catch (AustralisException | UncheckedIOException exception) {
             file.close();
             throw exception;
         }
     }
 
-    /** Copies the entries before the first damaged record of {@code damagedPath} to a new, unsealed chunk. */
-    static Chunk salvage(Storage storage, String damagedPath, String path) {
-        RecordFile source = RecordFile.open(storage, damagedPath, FORMAT);
-        Chunk chunk = null;
-        try {
-            long position = source.getFirstPosition();
-            byte[] payload = source.read(position);
-            WireReader header = new WireReader(payload);
-            chunk = create(storage, path, header.readVarLong(), header.readLong());
-            while (true) {
-                position += RecordFile.RECORD_OVERHEAD_BYTES + payload.length;
-                payload = source.tryRead(position);
-                if (payload == null || Byte.toUnsignedInt(payload[0]) == INDEX_TAG) {
-                    return chunk;
-                }
-                chunk.append(new EncodedEntry(LogEntry.read(new WireReader(payload)), payload));
-            }
-        } catch (UncheckedIOException exception) {
-            if (chunk != null) {
-                chunk.unload();
-            }
-            throw exception;
-        } finally {
-            source.close();
+    /** Returns the index of a sealed file, which may be damaged elsewhere, by position. It is empty unless intact. */
+    static SequencedMap<Long, LogEntry> tryReadIndex(RecordFile source) {
+        SequencedMap<Long, LogEntry> entriesByPosition = new LinkedHashMap<>();
+        WireReader trailer = tryReadTrailer(source);
+        byte[] index = trailer == null ? null : source.tryRead(trailer.readLong());
+        if (index != null) {
+            decodeIndex(index, entriesByPosition::put);
         }
+        return entriesByPosition;
+    }
+
+    static boolean isEntry(byte[] payload) {
+        return payload.length > 0 && Byte.toUnsignedInt(payload[0]) != INDEX_TAG;
+    }
+
+    static byte[] encodeHeader(long firstIndex, long priorRowsEnd) {
+        WireWriter writer = new WireWriter();
+        writer.writeVarLong(firstIndex);
+        writer.writeLong(priorRowsEnd);
+        return writer.toByteArray();
     }
 
     public String getPath() {
@@ -138,6 +138,11 @@ public final class Chunk {
 
     long getPriorRowsEnd() {
         return priorRowsEnd;
+    }
+
+    /** Returns a time after every row of this chunk and of all earlier entries. */
+    long computeRowsEnd() {
+        return Math.max(priorRowsEnd, (summary == null ? ChunkSummary.compute(entries) : summary).getRowsEnd());
     }
 
     /** Returns the summary, or null if the chunk is not sealed. */
@@ -353,12 +358,10 @@ public final class Chunk {
         try {
             RecordFile source = RecordFile.open(storage, path, FORMAT);
             file = source;
-            WireReader reader = new WireReader(readRecord(source, indexPosition));
-            reader.readByte();
-            while (reader.remaining() > 0) {
-                positions.add(reader.readVarLong());
-                entries.add(LogEntry.read(reader));
-            }
+            decodeIndex(readRecord(source, indexPosition), (position, entry) -> {
+                positions.add(position.longValue());
+                entries.add(entry);
+            });
             return source;
         } catch (AustralisException exception) {
             damage = exception;
@@ -379,20 +382,32 @@ public final class Chunk {
         }
     }
 
+    private static void decodeIndex(byte[] index, BiConsumer<Long, LogEntry> consumer) {
+        WireReader reader = new WireReader(index);
+        reader.readByte();
+        while (reader.remaining() > 0) {
+            consumer.accept(reader.readVarLong(), LogEntry.read(reader));
+        }
+    }
+
+    /** Returns a reader of the trailer's two positions, or null if the chunk was not sealed, or its trailer is torn. */
+    private static @Nullable WireReader tryReadTrailer(RecordFile source) {
+        byte[] trailer = source.size() < source.getFirstPosition() + TRAILER_BYTES
+                ? null
+                : source.tryRead(source.size() - TRAILER_BYTES);
+        return trailer == null || trailer.length != TRAILER_BYTES - RecordFile.RECORD_OVERHEAD_BYTES || isEntry(trailer)
+                ? null
+                : new WireReader(trailer, 1, trailer.length - 1);
+    }
+
     private boolean readSummary(RecordFile source) {
-        if (source.size() < source.getFirstPosition() + TRAILER_BYTES) {
+        WireReader trailer = tryReadTrailer(source);
+        if (trailer == null) {
             return false;
         }
-        try {
-            WireReader trailer = new WireReader(source.read(source.size() - TRAILER_BYTES));
-            if (trailer.readByte() == INDEX_TAG) {
-                indexPosition = trailer.readLong();
-                summary = ChunkSummary.read(new WireReader(source.read(trailer.readLong())));
-            }
-        } catch (AustralisException exception) {
-            // The chunk was not sealed, or its trailer is torn.
-            return false;
-        }
+        indexPosition = trailer.readLong();
+        byte[] payload = source.tryRead(trailer.readLong());
+        summary = payload == null ? null : ChunkSummary.read(new WireReader(payload));
         return summary != null;
     }
 

@@ -4,23 +4,27 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.function.Supplier;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
+import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SyncedRange;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.australis.core.time.Timestamps;
 
 /** The files of one log. */
 final class ChunkDirectory {
-    private static final Logger LOG = LoggerFactory.getLogger(ChunkDirectory.class);
+
     private static final String SUFFIX = ".log";
+    private static final String TEMPORARY_SUFFIX = ".tmp";
 
     private final Storage storage;
     private final String path;
+    private final Supplier<Runnable> syncTracker;
 
-    ChunkDirectory(Storage storage, String path) {
+    /** {@code syncTracker} returns the callback for a change that must be durable before the log's next sync ends. */
+    ChunkDirectory(Storage storage, String path, Supplier<Runnable> syncTracker) {
+        this.syncTracker = syncTracker;
         this.storage = storage;
         this.path = path;
     }
@@ -29,32 +33,80 @@ final class ChunkDirectory {
         return String.format(Locale.ROOT, "%s/%019d%s", path, firstIndex, SUFFIX);
     }
 
-    /** Opens the chunks in the order of their indexes, and verifies the last one and those beyond the checkpoint. */
-    List<Chunk> openChunks(long checkpointIndex) {
-        List<String> names = storage.list(path).stream()
-                .filter(name -> name.endsWith(SUFFIX))
-                .toList();
-        List<Chunk> chunks = new ArrayList<>();
-        for (int index = 0; index < names.size(); index++) {
-            String chunkPath = path + "/" + names.get(index);
-            boolean isLast = index == names.size() - 1;
-            try {
-                chunks.add(Chunk.open(storage, chunkPath, isLast ? 0 : checkpointIndex + 1));
-            } catch (AustralisException exception) {
-                if (exception.code() != AustralisException.Code.CORRUPT) {
-                    throw exception;
-                }
-                boolean isCheckpointed =
-                        !isLast && Long.parseLong(names.get(index + 1).replace(SUFFIX, "")) <= checkpointIndex + 1;
-                salvageChunk(chunkPath, exception, isCheckpointed).ifPresent(chunks::add);
+    /**
+     * Opens the chunks in the order of their indexes, and verifies the last one and those beyond the checkpoint.
+     *
+     * @param lastSyncedStart no chunk that begins after this index has an acknowledged entry; 0 if that is unknown
+     */
+    List<Chunk> openChunks(long checkpointIndex, long checkpointRowsEnd, long lastSyncedStart) {
+        List<Long> starts = new ArrayList<>();
+        for (String name : storage.list(path)) {
+            if (name.endsWith(TEMPORARY_SUFFIX)) {
+                storage.delete(path + "/" + name);
+            } else if (name.matches("[0-9]{19}\\" + SUFFIX)) {
+                starts.add(Long.parseLong(name.replace(SUFFIX, "")));
             }
+        }
+        List<Chunk> chunks = new ArrayList<>();
+        try {
+            for (int index = 0; index < starts.size(); index++) {
+                long firstIndex = starts.get(index);
+                String chunkPath = getChunkPath(firstIndex);
+                boolean isLast = index == starts.size() - 1;
+                try {
+                    chunks.add(Chunk.open(storage, chunkPath, isLast ? 0 : checkpointIndex + 1));
+                } catch (AustralisException exception) {
+                    if (exception.code() != AustralisException.Code.CORRUPT) {
+                        throw exception;
+                    }
+                    if (RecordFile.isNeverSynced(storage, chunkPath)
+                            && (firstIndex > Math.max(checkpointIndex, lastSyncedStart)
+                                    || !hasRecordBytes(chunkPath))) {
+                        // A power loss has interrupted its creation or erasure, or a gap or the synced range shows the
+                        // loss.
+                        eraseFile(chunkPath, syncTracker.get());
+                        continue;
+                    }
+                    List<Chunk> runs = createSalvage(chunkPath, checkpointIndex)
+                            .copyRuns(firstIndex, findPriorRowsEnd(chunks, firstIndex), checkpointRowsEnd);
+                    if (!isLast && starts.get(index + 1) <= checkpointIndex + 1) {
+                        RecordFile.quarantineFile(storage, chunkPath, exception);
+                    } else {
+                        // Entries after the checkpoint may be lost without leaving a gap.
+                        UnrepairedFiles.addFile(storage, chunkPath, exception);
+                    }
+                    chunks.addAll(adoptRuns(runs));
+                }
+            }
+        } catch (AustralisException | UncheckedIOException exception) {
+            chunks.forEach(Chunk::unload);
+            throw exception;
         }
         return chunks;
     }
 
-    /** Opens the synced range. If it is after {@code lastChunkStart}, the copy is unrepaired and the range is reset. */
-    SyncedRange openSyncedRange(String rangeDirectory, long lastChunkStart) {
-        SyncedRange range = new SyncedRange(storage, rangeDirectory);
+    /** Replaces a sealed and damaged chunk by unsynced chunks of its intact entries. On a full disk it throws, and changes nothing. */
+    List<Chunk> splitChunk(Chunk chunk, AustralisException damage) {
+        List<Chunk> runs = createSalvage(chunk.getPath(), chunk.getEndIndex() - 1)
+                .copyRuns(chunk.getFirstIndex(), chunk.getPriorRowsEnd(), chunk.computeRowsEnd());
+        chunk.unload();
+        RecordFile.quarantineFile(storage, chunk.getPath(), damage);
+        return adoptRuns(runs);
+    }
+
+    /** Takes a chunk out of use whose entries cannot be replayed, because {@code missingIndex} precedes them. */
+    void quarantineChunk(Chunk chunk, long missingIndex) {
+        chunk.unload();
+        RecordFile.quarantineFile(
+                storage,
+                chunk.getPath(),
+                AustralisException.corrupt(
+                        "the earlier entry " + missingIndex + " is missing, and no checkpoint covers it"),
+                syncTracker.get());
+    }
+
+    /** Returns {@code range}. If that is after {@code lastChunkStart}, the copy is unrepaired and the range is reset. */
+    SyncedRange verifySyncedRange(SyncedRange range, String rangeDirectory, long lastChunkStart) {
         if (range.getLast() <= lastChunkStart) {
             return range;
         }
@@ -75,33 +127,48 @@ final class ChunkDirectory {
     /** Deletes a chunk whose content must not come back, and calls back when that is certain. */
     void eraseChunk(Chunk chunk, Runnable callback) {
         chunk.unload();
-        Storage.File file = storage.open(chunk.getPath());
+        eraseFile(chunk.getPath(), callback);
+    }
+
+    private void eraseFile(String chunkPath, Runnable callback) {
+        Storage.File file = storage.open(chunkPath);
         file.truncate(0);
         file.sync(callback);
         file.close();
-        storage.delete(chunk.getPath());
+        storage.delete(chunkPath);
     }
 
-    /**
-     * Takes a file that cannot be opened out of use, and returns its intact prefix. Entries that the checkpoint covers
-     * become a gap, which is copied again. Later ones are lost without a trace, so the copy is unrepaired.
-     */
-    private Optional<Chunk> salvageChunk(String chunkPath, AustralisException cause, boolean isCheckpointed) {
-        if (RecordFile.isNeverSynced(storage, chunkPath)) {
-            // A power loss has interrupted the creation or the erasure of the chunk, or the synced range shows the
-            // loss.
-            storage.delete(chunkPath);
-            return Optional.empty();
-        }
-        String damagedPath = isCheckpointed
-                ? RecordFile.quarantineFile(storage, chunkPath, cause)
-                : UnrepairedFiles.addFile(storage, chunkPath, cause);
+    private boolean hasRecordBytes(String chunkPath) {
+        Storage.File file = storage.open(chunkPath);
         try {
-            return Optional.of(Chunk.salvage(storage, damagedPath, chunkPath));
-        } catch (AustralisException | UncheckedIOException exception) {
-            LOG.warn("Cannot salvage the entries of {}: {}", damagedPath, exception.getMessage());
-            storage.delete(chunkPath);
-            return Optional.empty();
+            return file.size() > RecordFile.HEADER_BYTES;
+        } finally {
+            file.close();
         }
+    }
+
+    private ChunkSalvage createSalvage(String chunkPath, long checkpointIndex) {
+        return new ChunkSalvage(
+                storage,
+                RecordFile.openForSalvage(storage, chunkPath, FileFormats.INGEST_LOG),
+                index -> getChunkPath(index) + TEMPORARY_SUFFIX,
+                checkpointIndex);
+    }
+
+    private List<Chunk> adoptRuns(List<Chunk> runs) {
+        runs.forEach(run -> storage.rename(run.getPath(), getChunkPath(run.getFirstIndex()), () -> {}));
+        return runs.stream()
+                .map(run -> Chunk.open(storage, getChunkPath(run.getFirstIndex()), 0))
+                .toList();
+    }
+
+    /** Returns a time after every row before {@code firstIndex}, or END unless {@code earlierChunks} end there. */
+    private static long findPriorRowsEnd(List<Chunk> earlierChunks, long firstIndex) {
+        if (earlierChunks.isEmpty()) {
+            return firstIndex == 1 ? Timestamps.BEGINNING : Timestamps.END;
+        }
+        return earlierChunks.getLast().getEndIndex() == firstIndex
+                ? earlierChunks.getLast().computeRowsEnd()
+                : Timestamps.END;
     }
 }

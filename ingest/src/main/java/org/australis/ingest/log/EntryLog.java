@@ -1,5 +1,6 @@
 package org.australis.ingest.log;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.io.Storage;
-import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SyncedRange;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +45,7 @@ public final class EntryLog {
     private final LoadedChunks loadedChunks = new LoadedChunks();
     private Chunk activeChunk;
     private Chunk contiguousChunk;
+    private List<LogGap> gaps = List.of();
     private long nextScrubIndex;
     private boolean scrubbing;
 
@@ -52,7 +53,7 @@ public final class EntryLog {
      * Opens or creates a log. Call {@link #sync} and wait for it before appending.
      *
      * @param checkpointIndex the log continues after this index if its files end earlier; entries after a later gap are
-     *     erased
+     *     taken out of use
      * @param checkpointRowsEnd a time after every row up to {@code checkpointIndex}
      * @param rangeDirectory the directory of the synced range, or null if the log is deleted at each start
      */
@@ -64,29 +65,45 @@ public final class EntryLog {
             long checkpointRowsEnd,
             @Nullable String rangeDirectory) {
         this.storage = environment.storage();
-        this.directory = new ChunkDirectory(storage, path);
+
         this.maxChunkBytes = maxChunkBytes;
         groupSync = new GroupSync(environment.scheduler(), this::syncActiveChunk, this::raiseSyncedRange);
-        long nextIndex = checkpointIndex + 1;
-        for (Chunk chunk : directory.openChunks(checkpointIndex)) {
-            if (chunk.getFirstIndex() > nextIndex || chunk.getEndIndex() == chunk.getFirstIndex()) {
-                directory.eraseChunk(chunk, groupSync.trackSync());
+        directory = new ChunkDirectory(storage, path, groupSync::trackSync);
+        SyncedRange storedRange = rangeDirectory == null ? null : new SyncedRange(storage, rangeDirectory);
+        long lastSyncedStart = storedRange == null ? 0 : storedRange.getLast();
+        List<Chunk> storedChunks = directory.openChunks(checkpointIndex, checkpointRowsEnd, lastSyncedStart);
+        try {
+            long nextIndex = checkpointIndex + 1;
+            for (Chunk chunk : storedChunks) {
+                boolean isUnacknowledged = lastSyncedStart > 0 && chunk.getFirstIndex() > lastSyncedStart;
+                if (chunk.getEndIndex() == chunk.getFirstIndex()
+                        || (chunk.getFirstIndex() > nextIndex && isUnacknowledged)) {
+                    directory.eraseChunk(chunk, groupSync.trackSync());
+                } else if (chunk.getFirstIndex() > nextIndex) {
+                    directory.quarantineChunk(chunk, nextIndex);
+                } else {
+                    addRecoveredChunk(chunk);
+                    nextIndex = Math.max(nextIndex, chunk.getEndIndex());
+                }
+            }
+            syncedRange = storedRange == null
+                    ? null
+                    : directory.verifySyncedRange(
+                            storedRange,
+                            Objects.requireNonNull(rangeDirectory),
+                            chunks.isEmpty() ? 0 : chunks.lastKey());
+            Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
+            if (lastChunk != null && lastChunk.getEndIndex() == nextIndex) {
+                activeChunk = lastChunk;
             } else {
-                addRecoveredChunk(chunk);
-                nextIndex = Math.max(nextIndex, chunk.getEndIndex());
+                if (lastChunk != null) {
+                    sealChunk(lastChunk);
+                }
+                activeChunk = createChunk(nextIndex, checkpointRowsEnd);
             }
-        }
-        syncedRange = rangeDirectory == null
-                ? null
-                : directory.openSyncedRange(rangeDirectory, chunks.isEmpty() ? 0 : chunks.lastKey());
-        Chunk lastChunk = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
-        if (lastChunk != null && lastChunk.getEndIndex() == nextIndex) {
-            activeChunk = lastChunk;
-        } else {
-            if (lastChunk != null) {
-                sealChunk(lastChunk);
-            }
-            activeChunk = createChunk(nextIndex, checkpointRowsEnd);
+        } catch (UncheckedIOException exception) {
+            storedChunks.forEach(Chunk::unload);
+            throw exception;
         }
         contiguousChunk = activeChunk;
         updateBounds();
@@ -109,10 +126,15 @@ public final class EntryLog {
         return contiguousChunk.getPriorRowsEnd();
     }
 
-    /** Returns the first index of the gap that ends at {@link #getContiguousStart}. */
-    public long getGapStart() {
-        Map.Entry<Long, Chunk> previous = chunks.lowerEntry(getContiguousStart());
-        return previous == null ? 1 : previous.getValue().getEndIndex();
+    /** Returns the entries that the log lacks, oldest first. It does not know whether they are trimmed or lost. */
+    public List<LogGap> getGaps() {
+        return gaps;
+    }
+
+    /** Returns the index after the last entry that the log holds before {@code endIndex}, or 0 if it holds none. */
+    public long findHeldEnd(long endIndex) {
+        Map.Entry<Long, Chunk> entry = chunks.lowerEntry(Math.min(endIndex, getLastIndex() + 1));
+        return entry == null ? 0 : Math.min(endIndex, entry.getValue().getEndIndex());
     }
 
     /** Returns the first index of the chunk that holds {@code index}, or 0 if there is none. */
@@ -159,9 +181,8 @@ public final class EntryLog {
         if (activeChunk.getSummary() != null
                 || activeChunk.getEntries().size() >= MAX_CHUNK_ENTRY_COUNT
                 || activeChunk.isFull(maxChunkBytes)) {
-            ChunkSummary summary = sealChunk(activeChunk);
-            activeChunk = createChunk(
-                    activeChunk.getEndIndex(), Math.max(activeChunk.getPriorRowsEnd(), summary.getRowsEnd()));
+            sealChunk(activeChunk);
+            activeChunk = createChunk(activeChunk.getEndIndex(), activeChunk.computeRowsEnd());
         }
         activeChunk.append(entry);
         groupSync.setWrittenIndex(getLastIndex());
@@ -239,22 +260,28 @@ public final class EntryLog {
         });
     }
 
-    /** Turns each chunk up to {@code maxIndex} in which a read has found damage into a gap, so that it is copied again. */
-    public void removeDamagedChunks(long maxIndex) {
-        for (Chunk chunk :
-                List.copyOf(chunks.headMap(activeChunk.getFirstIndex(), false).values())) {
+    /**
+     * Turns the damaged entries of one chunk up to {@code maxIndex}, in which a read has found damage, into gaps, so that
+     * they are copied again. Its other entries stay in the log, since they may be damaged on the other members.
+     */
+    public void removeDamagedEntries(long maxIndex) {
+        for (Chunk chunk : chunks.headMap(activeChunk.getFirstIndex(), false).values()) {
             AustralisException damage = chunk.getDamage();
             if (damage != null && chunk.getEndIndex() <= maxIndex + 1) {
+                List<Chunk> runs = directory.splitChunk(chunk, damage);
                 chunks.remove(chunk.getFirstIndex());
                 loadedChunks.remove(chunk);
-                chunk.unload();
-                RecordFile.quarantineFile(storage, chunk.getPath(), damage);
+                for (Chunk run : runs) {
+                    chunks.put(run.getFirstIndex(), run);
+                    loadChunk(run.getFirstIndex()).sync(groupSync.trackSync());
+                }
                 updateBounds();
+                return;
             }
         }
     }
 
-    /** Returns whether a read has found damage in a chunk that {@link #removeDamagedChunks} keeps for {@code maxIndex}. */
+    /** Returns whether a read has found damage in a chunk that {@link #removeDamagedEntries} keeps for {@code maxIndex}. */
     public boolean hasDamagedTail(long maxIndex) {
         long firstIndex =
                 Math.min(activeChunk.getFirstIndex(), Objects.requireNonNullElse(chunks.floorKey(maxIndex + 1), 0L));
@@ -265,7 +292,7 @@ public final class EntryLog {
     public long findTrimmableEnd(long time) {
         long end = Timestamps.BEGINNING;
         for (Chunk chunk : chunks.headMap(chunks.lastKey()).values()) {
-            long rowsEnd = Objects.requireNonNull(chunk.getSummary()).getRowsEnd();
+            long rowsEnd = findTrimTime(chunk);
             if (rowsEnd > time) {
                 break;
             }
@@ -279,7 +306,7 @@ public final class EntryLog {
         for (Chunk chunk : chunks.headMap(chunks.lastKey()).values()) {
             if (chunk.getEndIndex() > maxIndex + 1
                     || (syncedRange != null && chunk.getFirstIndex() >= syncedRange.getLast())
-                    || Objects.requireNonNull(chunk.getSummary()).getRowsEnd() > time) {
+                    || findTrimTime(chunk) > time) {
                 return chunk.getFirstIndex();
             }
         }
@@ -304,14 +331,15 @@ public final class EntryLog {
     /** Deletes the oldest chunks whose entries are at or below {@code maxIndex} and whose rows are before {@code time}. */
     public void trim(long maxIndex, long time) {
         long endIndex = findTrimEndIndex(maxIndex, time);
+        if (chunks.firstKey() >= endIndex) {
+            return;
+        }
         while (chunks.firstKey() < endIndex) {
             Chunk chunk = chunks.pollFirstEntry().getValue();
             loadedChunks.remove(chunk);
             directory.deleteChunk(chunk);
-            if (chunk.equals(contiguousChunk)) {
-                contiguousChunk = chunks.firstEntry().getValue();
-            }
         }
+        updateBounds();
     }
 
     /**
@@ -379,13 +407,19 @@ public final class EntryLog {
 
     private List<EncodedEntry> readPrefetchedEntries(EntryRange range) {
         if (groupSync.isClosed()
-                || findChunkStart(range.firstIndex()) == 0
-                || findChunkStart(range.endIndex() - 1) == 0) {
+                || LongStream.range(range.firstIndex(), range.endIndex())
+                        .anyMatch(index -> findChunkStart(index) == 0)) {
             throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the log no longer has " + range);
         }
         return LongStream.range(range.firstIndex(), range.endIndex())
                 .mapToObj(this::readEntry)
                 .toList();
+    }
+
+    /** Returns the time before which rows are unreadable once a sealed chunk is trimmed. A salvaged successor may state a later one. */
+    private long findTrimTime(Chunk chunk) {
+        Chunk successor = chunks.get(chunk.getEndIndex());
+        return successor == null ? chunk.computeRowsEnd() : successor.getPriorRowsEnd();
     }
 
     /** Returns the chunks that may have rows at or after {@code time}, newest first. */
@@ -428,13 +462,12 @@ public final class EntryLog {
         return chunk;
     }
 
-    private ChunkSummary sealChunk(Chunk chunk) {
+    private void sealChunk(Chunk chunk) {
         if (chunk.getSummary() == null) {
             chunk.seal();
             chunk.sync(groupSync.trackSync());
             loadChunk(chunk.getFirstIndex());
         }
-        return Objects.requireNonNull(chunk.getSummary());
     }
 
     private void eraseActiveChunk() {
@@ -490,14 +523,16 @@ public final class EntryLog {
 
     private void updateBounds() {
         groupSync.setWrittenIndex(getLastIndex());
-        contiguousChunk = activeChunk;
-        for (Chunk chunk : chunks.headMap(activeChunk.getFirstIndex(), false)
-                .descendingMap()
-                .values()) {
-            if (chunk.getEndIndex() != contiguousChunk.getFirstIndex()) {
-                return;
+        List<LogGap> newGaps = new ArrayList<>();
+        contiguousChunk = chunks.firstEntry().getValue();
+        long nextIndex = 1;
+        for (Chunk chunk : chunks.values()) {
+            if (chunk.getFirstIndex() > nextIndex) {
+                newGaps.add(new LogGap(nextIndex, chunk.getFirstIndex(), chunk.getPriorRowsEnd()));
+                contiguousChunk = chunk;
             }
-            contiguousChunk = chunk;
+            nextIndex = chunk.getEndIndex();
         }
+        gaps = List.copyOf(newGaps);
     }
 }

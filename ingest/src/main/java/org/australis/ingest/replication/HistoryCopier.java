@@ -6,9 +6,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.Chunk;
 import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.LogGap;
 import org.australis.ingest.store.DiskSpace;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.TrafficClass;
@@ -16,25 +19,40 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Fills the gap below the contiguous part of the log from other holders, newest chunk first. */
+/**
+ * Fills the gaps of the log from other holders, newest chunk first.
+ *
+ * <p>Invariant: a gap counts as settled only if the retention has passed it, or if every holder has answered in the
+ * current epoch that its disk lacks it. An evicted holder copies nothing, so its answer stays true until it is released.
+ */
 final class HistoryCopier implements PeerSession.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryCopier.class);
+
+    /** The subject of the holders' answers, which are void once it changes. */
+    private record Request(long epoch, List<LogGap> gaps) {}
 
     private final Replica replica;
     private final EntryLog log;
     private final String temporaryPath;
+
+    /** Those of {@link #triedHolders} that lack every gap of {@link #request}. */
     private final Set<String> holdersWithoutEntry = new HashSet<>();
+
     private final Set<String> triedHolders = new HashSet<>();
     private @Nullable PeerSession session;
     private @Nullable Chunk chunk;
     private String holder = "";
 
-    /** The contiguous start below which entries are being requested. */
-    private long endIndex;
-    /** The contiguous start below which no holder has anything. */
-    private long exhaustedIndex;
+    private Request request = new Request(0, List.of());
+
+    /** The holder lacks the gaps of {@link #request} after this one. */
+    private int gapIndex;
+
+    /** The last request that no holder could serve. */
+    private @Nullable Request exhaustedRequest;
 
     private long retentionStart = Timestamps.BEGINNING;
+    private long chunkEndIndex;
     private long deadlineNanos;
     private boolean storing;
     private boolean closed;
@@ -51,7 +69,12 @@ final class HistoryCopier implements PeerSession.Handler {
     }
 
     boolean isComplete() {
-        return log.getRetainedFrom() <= retentionStart || log.getContiguousStart() == exhaustedIndex;
+        Request current = createRequest();
+        return current.gaps().isEmpty() || current.equals(exhaustedRequest);
+    }
+
+    boolean isStoring() {
+        return storing;
     }
 
     /** Starts a transfer if one is needed, or abandons one that has stalled. */
@@ -59,7 +82,12 @@ final class HistoryCopier implements PeerSession.Handler {
         if (storing || closed) {
             return;
         }
-        if (isComplete() || !replica.isMember() || replica.getDiskSpace() != DiskSpace.AMPLE) {
+        for (LogGap gap : log.getGaps()) {
+            if (gap.rowsEnd() <= retentionStart && gap.rowsEnd() != Timestamps.BEGINNING) {
+                replica.raiseTrimmedEndIndex(gap.endIndex());
+            }
+        }
+        if (createRequest().gaps().isEmpty() || !replica.isMember() || replica.getDiskSpace() != DiskSpace.AMPLE) {
             disconnect();
         } else if (replica.getObserverNanos() >= deadlineNanos) {
             connectToNextHolder();
@@ -73,6 +101,7 @@ final class HistoryCopier implements PeerSession.Handler {
 
     @Override
     public void onOpen() {
+        gapIndex = request.gaps().size() - 1;
         requestChunk();
     }
 
@@ -94,20 +123,58 @@ final class HistoryCopier implements PeerSession.Handler {
     private void handleMessage(PeerMessage message) {
         deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
         if (message instanceof PeerMessage.HistoryStart start) {
+            chunkEndIndex = start.endIndex();
             chunk = Chunk.create(replica.endpoint.storage(), temporaryPath, start.firstIndex(), start.priorRowsEnd());
         } else if (message instanceof PeerMessage.HistoryEntry entry && chunk != null) {
             chunk.append(entry.entry());
-            if (chunk.getEndIndex() == endIndex) {
+            if (chunk.getEndIndex() == chunkEndIndex && replica.isMember()) {
                 storeChunk(chunk);
             }
         } else if (message instanceof PeerMessage.HistoryAbsent absent) {
-            holdersWithoutEntry.add(holder);
-            if (absent.trimmed() || holdersWithoutEntry.containsAll(listHolders())) {
-                exhaustedIndex = endIndex;
-            }
-            disconnect();
+            replica.raiseTrimmedEndIndex(absent.trimmedEndIndex());
+            gapIndex--;
+            requestChunk();
+        }
+    }
+
+    private Request createRequest() {
+        return new Request(
+                replica.getEntry().epoch(),
+                log.getGaps().stream()
+                        .filter(gap -> gap.rowsEnd() > retentionStart && gap.endIndex() > replica.getTrimmedEndIndex())
+                        .toList());
+    }
+
+    /** Turns to the next holder, after this one has answered that it lacks every gap. */
+    private void finishHolder() {
+        holdersWithoutEntry.add(holder);
+        disconnect();
+        if (holdersWithoutEntry.containsAll(listHolders())) {
+            recordLoss(request);
+        } else {
             deadlineNanos = replica.getObserverNanos()
                     + (triedHolders.containsAll(listHolders()) ? replica.timeouts.getProbeNanos() : 0);
+        }
+    }
+
+    /** The holders are asked again later, since an operator may restore a file. */
+    private void recordLoss(Request unservedRequest) {
+        deadlineNanos = replica.getObserverNanos() + replica.timeouts.getRepairNanos();
+        if (unservedRequest.equals(exhaustedRequest)) {
+            return;
+        }
+        exhaustedRequest = unservedRequest;
+        PartitionId id = replica.getEntry().id();
+        for (LogGap gap : unservedRequest.gaps()) {
+            if (gap.rowsEnd() > TrimLimitEntry.findLimit(replica.catalog.getSnapshot(), id.table())) {
+                LOG.error(
+                        "The entries {} to {} of {}, with acknowledged rows before {}, are damaged or missing on every holder: {}",
+                        gap.firstIndex(),
+                        gap.endIndex() - 1,
+                        id,
+                        Timestamps.format(gap.rowsEnd()),
+                        replica.getEntry().listHolders());
+            }
         }
     }
 
@@ -129,11 +196,13 @@ final class HistoryCopier implements PeerSession.Handler {
         disconnect();
         List<String> holders = listHolders();
         if (holders.isEmpty()) {
-            exhaustedIndex = log.getContiguousStart();
+            recordLoss(createRequest());
             return;
         }
         if (triedHolders.containsAll(holders)) {
             triedHolders.clear();
+            // A member may have copied the entries since it answered.
+            holdersWithoutEntry.clear();
         }
         holder = holders.stream().filter(triedHolders::add).findFirst().orElseThrow();
         deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
@@ -141,13 +210,29 @@ final class HistoryCopier implements PeerSession.Handler {
     }
 
     private void requestChunk() {
-        if (endIndex != log.getContiguousStart()) {
-            endIndex = log.getContiguousStart();
+        Request current = createRequest();
+        if (!current.equals(request)) {
+            if (session != null && current.epoch() != request.epoch()) {
+                // An evicted holder must know of its eviction before it answers.
+                session.send(new PeerMessage.Hello(replica.getEntry()));
+            }
+            request = current;
+            gapIndex = current.gaps().size() - 1;
             holdersWithoutEntry.clear();
         }
-        if (session != null) {
+        if (request.gaps().isEmpty()) {
+            LOG.info("Copied the retained history of {}", replica.getEntry().id());
+            disconnect();
+            triedHolders.clear();
+            deadlineNanos = 0;
+        } else if (gapIndex < 0) {
+            finishHolder();
+        } else if (session != null) {
+            LogGap gap = request.gaps().get(gapIndex);
             session.send(new PeerMessage.FetchHistory(
-                    log.getGapStart(), replica.store.getCommitted().getOutline().getPosition(endIndex - 1)));
+                    gap.firstIndex(),
+                    gap.endIndex(),
+                    replica.store.getCommitted().getOutline()));
         }
     }
 
@@ -166,15 +251,7 @@ final class HistoryCopier implements PeerSession.Handler {
     private void finishChunk() {
         storing = false;
         deadlineNanos = replica.getObserverNanos() + replica.timeouts.getStallNanos();
-        if (closed) {
-            return;
-        }
-        if (isComplete()) {
-            LOG.info("Copied the retained history of {}", replica.getEntry().id());
-            disconnect();
-            triedHolders.clear();
-            deadlineNanos = 0;
-        } else {
+        if (!closed) {
             requestChunk();
         }
     }

@@ -84,7 +84,7 @@ public final class Member {
         return primary;
     }
 
-    /** Returns whether this copy has every retained entry. */
+    /** Returns whether this copy has every retained entry that any holder has. */
     public boolean isHistoryComplete() {
         return historyCopier.isComplete();
     }
@@ -153,8 +153,8 @@ public final class Member {
     /** An operator's override of the trust rule: this copy is declared to hold everything that was committed. */
     public void forceTrust() {
         LOG.warn("An operator has declared this copy of {} complete", getEntry().id());
-        replica.markTrusted();
-        replica.recordDemand();
+        replica.forceTrust();
+        election.postpone(0);
     }
 
     public void learnEntry(PartitionEntry entry) {
@@ -242,6 +242,14 @@ public final class Member {
         historyCopier.close();
         peers.close();
         replica.close();
+    }
+
+    boolean isStoringHistory() {
+        return historyCopier.isStoring();
+    }
+
+    long getTrimmedEndIndex() {
+        return replica.getTrimmedEndIndex();
     }
 
     void handleMessage(Session session, PeerMessage message) {

@@ -24,6 +24,9 @@ public final class PeerAcceptor implements SessionHandler {
 
         @Nullable
         Member findMember(PartitionId id);
+
+        /** Returns whether the disk has a copy, which may not be open. */
+        boolean hasCopy(PartitionId id);
     }
 
     private final Directory directory;
@@ -94,19 +97,27 @@ public final class PeerAcceptor implements SessionHandler {
     }
 
     private void startHistory(Session session, @Nullable Member member, PeerMessage.FetchHistory request) {
-        if (member == null || !member.getStore().getLogged().getOutline().contains(request.last())) {
-            session.send(new PeerMessage.HistoryAbsent(false)::write);
+        if (member == null ? id == null || directory.hasCopy(id) : member.isStoringHistory()) {
+            // This node cannot tell yet what its disk has. The peer asks again.
+            session.close();
+            return;
+        }
+        if (member == null) {
+            session.send(new PeerMessage.HistoryAbsent(0)::write);
             return;
         }
         EntryLog log = member.getStore().getLog();
-        long chunkStart = log.findChunkStart(request.last().index());
-        if (chunkStart == 0) {
-            session.send(new PeerMessage.HistoryAbsent(member.isHistoryComplete())::write);
+        long commonIndex = member.getStore().getLogged().getOutline().findCommonIndex(request.committed());
+        long endIndex = log.findHeldEnd(Math.min(request.endIndex(), commonIndex + 1));
+        if (endIndex <= request.minIndex()) {
+            session.send(new PeerMessage.HistoryAbsent(member.getTrimmedEndIndex())::write);
             return;
         }
-        nextHistoryIndex = Math.max(chunkStart, request.minIndex());
-        endHistoryIndex = request.last().index() + 1;
-        session.send(new PeerMessage.HistoryStart(nextHistoryIndex, log.computePriorRowsEnd(nextHistoryIndex))::write);
+        nextHistoryIndex = Math.max(log.findChunkStart(endIndex - 1), request.minIndex());
+        endHistoryIndex = endIndex;
+        session.send(
+                new PeerMessage.HistoryStart(nextHistoryIndex, endIndex, log.computePriorRowsEnd(nextHistoryIndex))
+                        ::write);
         onWritable(session);
     }
 

@@ -81,10 +81,10 @@ sealed interface PeerMessage {
             case BLOCK -> new Block(Round.read(reader), EntryBlock.read(reader));
             case ACKNOWLEDGE -> new Acknowledge(Round.read(reader), reader.readVarLong(), reader.readVarLong());
             case COMMIT -> new Commit(Round.read(reader), reader.readVarLong());
-            case FETCH_HISTORY -> new FetchHistory(reader.readVarLong(), LogPosition.read(reader));
-            case HISTORY_START -> new HistoryStart(reader.readVarLong(), reader.readLong());
+            case FETCH_HISTORY -> new FetchHistory(reader.readVarLong(), reader.readVarLong(), LogOutline.read(reader));
+            case HISTORY_START -> new HistoryStart(reader.readVarLong(), reader.readVarLong(), reader.readLong());
             case HISTORY_ENTRY -> new HistoryEntry(EncodedEntry.decode(reader.readBytes()));
-            case HISTORY_ABSENT -> new HistoryAbsent(reader.readBoolean());
+            case HISTORY_ABSENT -> new HistoryAbsent(reader.readVarLong());
         };
     }
 
@@ -229,22 +229,24 @@ sealed interface PeerMessage {
         }
     }
 
-    /** Asks for up to one chunk of entries that ends with {@code last} and begins at or after {@code minIndex}. */
-    record FetchHistory(long minIndex, LogPosition last) implements PeerMessage {
+    /** Asks for the newest entries of the {@code committed} log in {@code [minIndex, endIndex)} that one chunk of the holder has. */
+    record FetchHistory(long minIndex, long endIndex, LogOutline committed) implements PeerMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.FETCH_HISTORY);
             writer.writeVarLong(minIndex);
-            last.write(writer);
+            writer.writeVarLong(endIndex);
+            committed.write(writer);
         }
     }
 
-    /** Precedes the requested entries. */
-    record HistoryStart(long firstIndex, long priorRowsEnd) implements PeerMessage {
+    /** Precedes the entries {@code [firstIndex, endIndex)}. */
+    record HistoryStart(long firstIndex, long endIndex, long priorRowsEnd) implements PeerMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.HISTORY_START);
             writer.writeVarLong(firstIndex);
+            writer.writeVarLong(endIndex);
             writer.writeLong(priorRowsEnd);
         }
     }
@@ -258,12 +260,12 @@ sealed interface PeerMessage {
         }
     }
 
-    /** The holder lacks the requested entry. {@code trimmed} means that the entry is no longer retained. */
-    record HistoryAbsent(boolean trimmed) implements PeerMessage {
+    /** The holder's disk has none of the requested entries. The retention has passed those before {@code trimmedEndIndex}. */
+    record HistoryAbsent(long trimmedEndIndex) implements PeerMessage {
         @Override
         public void write(WireWriter writer) {
             writer.writeEnum(Type.HISTORY_ABSENT);
-            writer.writeBoolean(trimmed);
+            writer.writeVarLong(trimmedEndIndex);
         }
     }
 }

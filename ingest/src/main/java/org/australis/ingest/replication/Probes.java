@@ -32,6 +32,7 @@ public final class Probes {
      * A response.
      *
      * @param trusted whether the node's log is known to hold every entry for which it has counted
+     * @param overriddenEpoch an operator has declared that the log holds every entry committed up to this epoch, or 0
      * @param eligible false while the node may have forgotten a later epoch
      * @param damaged whether the node has found damage in synced entries, and has not been repaired since
      * @param hasPrimary whether the node is the primary or hears from one
@@ -43,6 +44,7 @@ public final class Probes {
             LogPosition lastPosition,
             Term promisedTerm,
             boolean trusted,
+            long overriddenEpoch,
             boolean eligible,
             boolean damaged,
             boolean hasPrimary,
@@ -50,7 +52,8 @@ public final class Probes {
             boolean diskFull,
             boolean diskStalled) {
         public static Status createWithoutCopy(@Nullable PartitionEntry entry, boolean diskFull) {
-            return new Status(entry, LogPosition.NONE, Term.NONE, false, false, false, false, false, diskFull, false);
+            return new Status(
+                    entry, LogPosition.NONE, Term.NONE, false, 0, false, false, false, false, diskFull, false);
         }
 
         public Status withDiskStalled(boolean stalled) {
@@ -59,6 +62,7 @@ public final class Probes {
                     lastPosition,
                     promisedTerm,
                     trusted,
+                    overriddenEpoch,
                     eligible,
                     damaged,
                     hasPrimary,

@@ -2,6 +2,7 @@ package org.australis.ingest.replication;
 
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
@@ -32,8 +33,13 @@ final class Replica {
      * The content of the membership file.
      *
      * @param confirmationNeeded the copy has lost committed entries, so it may also have lost a seal
+     * @param trimmedEndIndex the retention has passed the entries before it; null until a holder has trimmed
      */
-    record Membership(PartitionEntry entry, Term promisedTerm, boolean confirmationNeeded) {}
+    record Membership(
+            PartitionEntry entry,
+            Term promisedTerm,
+            boolean confirmationNeeded,
+            @Nullable Long trimmedEndIndex) {}
 
     /** What the roles ask of their owner. */
     interface Owner {
@@ -68,6 +74,8 @@ final class Replica {
     private boolean surveyComplete;
     private boolean logSyncMonitored;
     private long demandExpiryNanos = Long.MIN_VALUE;
+    private long overrideExpiryNanos = Long.MIN_VALUE;
+    private long overriddenEpoch;
 
     Replica(
             Endpoint endpoint,
@@ -93,7 +101,7 @@ final class Replica {
                 file, damage -> RecordFile.quarantineFile(endpoint.storage(), path, damage));
         LogPosition last = store.getLogged().getLastPosition();
         membership = stored == null
-                ? new Membership(entry, last.term(), last.index() > 0)
+                ? new Membership(entry, last.term(), last.index() > 0, null)
                 : Json.decode(stored, Membership.class);
         setEntry(entry.supersedes(membership.entry()) ? entry : membership.entry());
     }
@@ -104,7 +112,8 @@ final class Replica {
 
     void setEntry(PartitionEntry entry) {
         epochGuard.recordEpoch(entry);
-        membership = new Membership(entry, membership.promisedTerm(), membership.confirmationNeeded());
+        membership = new Membership(
+                entry, membership.promisedTerm(), membership.confirmationNeeded(), membership.trimmedEndIndex());
     }
 
     Term getPromisedTerm() {
@@ -112,7 +121,8 @@ final class Replica {
     }
 
     void setPromisedTerm(Term term) {
-        membership = new Membership(membership.entry(), term, membership.confirmationNeeded());
+        membership =
+                new Membership(membership.entry(), term, membership.confirmationNeeded(), membership.trimmedEndIndex());
     }
 
     boolean isConfirmationNeeded() {
@@ -134,7 +144,21 @@ final class Replica {
     }
 
     void setConfirmationNeeded(boolean needed) {
-        membership = new Membership(membership.entry(), membership.promisedTerm(), needed);
+        membership =
+                new Membership(membership.entry(), membership.promisedTerm(), needed, membership.trimmedEndIndex());
+    }
+
+    /** Returns the index before which a missing entry is known to be trimmed, and not lost. */
+    long getTrimmedEndIndex() {
+        return Objects.requireNonNullElse(membership.trimmedEndIndex(), 0L);
+    }
+
+    void raiseTrimmedEndIndex(long index) {
+        if (index > getTrimmedEndIndex()) {
+            membership = new Membership(
+                    membership.entry(), membership.promisedTerm(), membership.confirmationNeeded(), index);
+            file.write(Json.encode(membership), () -> {});
+        }
     }
 
     /** Returns whether this process has counted in a commit or has led, and so has lost nothing since. */
@@ -147,13 +171,20 @@ final class Replica {
         store.getUnrepairedFiles().markRepaired();
     }
 
+    /** Declares this copy complete, also for the sets that it was evicted from. That expires, since they may commit again. */
+    void forceTrust() {
+        markTrusted();
+        overriddenEpoch = getEntry().epoch();
+        overrideExpiryNanos = endpoint.monotonicNanos() + timeouts.getRepairNanos();
+    }
+
     /** Records that a source or an operator is waiting for a commit. */
     void recordDemand() {
         demandExpiryNanos = endpoint.monotonicNanos() + timeouts.getStallNanos();
     }
 
     boolean hasDemand() {
-        return endpoint.monotonicNanos() < demandExpiryNanos;
+        return endpoint.monotonicNanos() < Math.max(demandExpiryNanos, overrideExpiryNanos);
     }
 
     DiskSpace getDiskSpace() {
@@ -201,6 +232,7 @@ final class Replica {
                 store.getLogged().getLastPosition(),
                 getPromisedTerm(),
                 trusted,
+                endpoint.monotonicNanos() < overrideExpiryNanos ? overriddenEpoch : 0,
                 isEligible(),
                 !store.getUnrepairedFiles().isEmpty(),
                 hasPrimary,

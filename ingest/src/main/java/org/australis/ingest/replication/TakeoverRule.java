@@ -26,7 +26,13 @@ final class TakeoverRule {
                     .map(statuses::get)
                     .filter(status -> status != null && status.lastPosition().compareTo(own.lastPosition()) <= 0)
                     .toList();
+            boolean isOverridden = set.epoch() <= own.overriddenEpoch()
+                    && witnesses.size()
+                            == set.members().stream()
+                                    .filter(statuses::containsKey)
+                                    .count();
             if (set.epoch() >= own.lastPosition().term().epoch()
+                    && !isOverridden
                     && (witnesses.size() < set.members().size() || hasLostAllCopies(witnesses, statuses.values()))
                     && witnesses.stream().noneMatch(Probes.Status::trusted)) {
                 return false;

@@ -10,8 +10,6 @@ import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Environment;
 import org.australis.core.schema.TableDefinition;
-import org.australis.core.storage.FileFormat;
-import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
@@ -34,12 +32,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class PartitionStore {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionStore.class);
-    private static final FileFormat CHECKPOINT_FORMAT = FileFormats.INGEST_CHECKPOINT;
+
     /** A truncation of more entries than this discards their rows instead of copying them to the offers. */
     private static final int MAX_SALVAGED_ENTRY_COUNT = 256;
 
     private final TableDefinition table;
-    private final SnapshotFile checkpointFile;
+    private final CheckpointFiles checkpoints;
     private final EntryLog log;
     private final RowLog rows;
     private final TrimmedDigests trimmedDigests;
@@ -50,7 +48,6 @@ public final class PartitionStore {
     private PartitionState committed;
     private PartitionState logged;
     private @Nullable StreamColumns columns;
-    private long checkpointIndex;
     private int pendingFlushCount;
     private @Nullable CompletableFuture<Void> trimPrefetch;
     private long prefetchedEndIndex;
@@ -58,21 +55,26 @@ public final class PartitionStore {
     /** Opens or creates the copy in {@code directory}. Call {@link #flush} and wait for it before appending. */
     public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
         this.table = table;
-        String checkpointPath = directory + "/checkpoint";
-        checkpointFile =
-                new SnapshotFile(environment.storage(), checkpointPath, CHECKPOINT_FORMAT, environment.scheduler());
-        byte[] checkpoint = readSnapshot(
-                checkpointFile, damage -> UnrepairedFiles.addFile(environment.storage(), checkpointPath, damage));
-        committed = checkpoint == null ? new PartitionState() : PartitionState.decode(checkpoint);
-        checkpointIndex = committed.getLastIndex();
+        checkpoints = new CheckpointFiles(environment, directory);
+        committed = checkpoints.getRecoveredState();
         log = new EntryLog(
-                environment, directory + "/log", maxChunkBytes, checkpointIndex, committed.getRowsEnd(), directory);
+                environment,
+                directory + "/log",
+                maxChunkBytes,
+                committed.getLastIndex(),
+                committed.getRowsEnd(),
+                directory);
         rows = new RowLog(environment.clock(), log);
         trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
-        offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
+        try {
+            logged = replayUncommittedEntries();
+            offers = new OfferLog(environment, directory + "/offers", maxChunkBytes);
+        } catch (AustralisException | UncheckedIOException exception) {
+            log.close();
+            throw exception;
+        }
         bufferedOffers = new OfferBuffer(offers, environment.capacities().creditBytes());
         unrepairedFiles = new UnrepairedFiles(environment.storage(), directory);
-        logged = replayUncommittedEntries();
         view = new MemberView(this, environment);
         view.rebuild();
     }
@@ -243,24 +245,25 @@ public final class PartitionStore {
     /** Writes a checkpoint if there is progress, and deletes the oldest rows before {@code time} that one covers. */
     public void checkpointAndTrim(long time) {
         if (trimPrefetch == null) {
-            prefetchedEndIndex = log.findTrimEndIndex(checkpointIndex, time);
+            prefetchedEndIndex = log.findTrimEndIndex(checkpoints.getTrimmableIndex(), time);
             trimPrefetch = log.prefetchIndexesBefore(prefetchedEndIndex);
         }
         // The digests come from the indexes of the chunks, so a chunk stays until its index has been read.
         if (trimPrefetch.isDone()) {
             trimPrefetch = null;
-            long maxIndex = Math.min(checkpointIndex, prefetchedEndIndex - 1);
+            long maxIndex = Math.min(checkpoints.getTrimmableIndex(), prefetchedEndIndex - 1);
             trimmedDigests.storeDigests(log.findTrimEndIndex(maxIndex, time));
             log.trim(maxIndex, time);
         }
-        if (committed.getLastIndex() > checkpointIndex) {
+        if (committed.getLastIndex() > checkpoints.getIndex()) {
             writeCheckpoint(() -> {});
         }
+        updateFallbackCheckpoint();
     }
 
-    /** Drops the committed chunks in which a read has found damage. The caller must copy them from another member. */
-    public void removeDamagedChunks() {
-        log.removeDamagedChunks(checkpointIndex);
+    /** Drops committed entries in which a read has found damage. The caller must copy them from another holder. */
+    public void removeDamagedEntries() {
+        log.removeDamagedEntries(checkpoints.getTrimmableIndex());
     }
 
     /**
@@ -269,7 +272,8 @@ public final class PartitionStore {
      */
     public boolean hasDamagedTail() {
         return pendingFlushCount == 0
-                && (log.hasDamagedTail(checkpointIndex) || offers.getLog().hasDamagedTail(0));
+                && (log.hasDamagedTail(checkpoints.getIndex())
+                        || offers.getLog().hasDamagedTail(0));
     }
 
     /** Returns whether the log has the same rows in {@code part} as {@code segment} has. */
@@ -285,7 +289,7 @@ public final class PartitionStore {
     /** Closes the files. No further callback runs. */
     public void close() {
         view.resetListeners();
-        checkpointFile.close();
+        checkpoints.close();
         trimmedDigests.close();
         log.close();
         offers.getLog().close();
@@ -376,10 +380,12 @@ public final class PartitionStore {
     }
 
     private void writeCheckpoint(Runnable callback) {
-        long index = committed.getLastIndex();
-        checkpointFile.write(committed.encode(), () -> {
-            checkpointIndex = index;
-            callback.run();
-        });
+        checkpoints.writeState(committed, callback);
+        updateFallbackCheckpoint();
+    }
+
+    private void updateFallbackCheckpoint() {
+        long nextIndex = Math.min(committed.getLastIndex() + 1, log.getLastIndex());
+        checkpoints.updateFallback(committed, Math.max(log.getContiguousStart(), log.findChunkStart(nextIndex)));
     }
 }

@@ -1,0 +1,134 @@
+package org.australis.ingest.log;
+
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.LongFunction;
+import org.australis.core.io.Storage;
+import org.australis.core.storage.RecordFile;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.jspecify.annotations.Nullable;
+
+/** Copies each run of intact entries of a damaged chunk to a sealed chunk, so that only the damaged entries are missing. */
+final class ChunkSalvage {
+    private final Storage storage;
+    private final RecordFile source;
+    private final LongFunction<String> targetPaths;
+    private final long checkpointIndex;
+    private final List<Chunk> runs = new ArrayList<>();
+    private @Nullable Chunk currentRun;
+    private long nextIndex;
+
+    /** A time after every row before {@link #nextIndex}. */
+    private long rowsEnd;
+
+    /**
+     * Prepares the copying.
+     *
+     * @param targetPaths returns the path for the run with a first index
+     * @param checkpointIndex the copying ends at a damaged entry after it, because the state cannot be replayed beyond that
+     */
+    ChunkSalvage(Storage storage, RecordFile source, LongFunction<String> targetPaths, long checkpointIndex) {
+        this.storage = storage;
+        this.source = source;
+        this.targetPaths = targetPaths;
+        this.checkpointIndex = checkpointIndex;
+    }
+
+    /**
+     * Returns the closed runs, or throws and leaves none. It closes the source.
+     *
+     * @param priorRowsEnd replaces that value of a damaged header; {@code Timestamps.END} if it is unknown, which leaves no run
+     * @param maxRowsEnd a time after every row of the chunk up to the checkpoint
+     */
+    List<Chunk> copyRuns(long firstIndex, long priorRowsEnd, long maxRowsEnd) {
+        nextIndex = firstIndex;
+        try {
+            // A damaged file header does not tell whether a sync marker follows it.
+            long headerPosition = source.tryRead(source.getFirstPosition()) != null
+                    ? source.getFirstPosition()
+                    : RecordFile.HEADER_BYTES;
+            byte[] header = source.tryRead(headerPosition);
+            int headerBytes = Chunk.encodeHeader(firstIndex, priorRowsEnd).length;
+            rowsEnd = header == null || header.length != headerBytes
+                    ? priorRowsEnd
+                    : new WireReader(header, headerBytes - Long.BYTES, Long.BYTES).readLong();
+            SequencedMap<Long, LogEntry> index = Chunk.tryReadIndex(source);
+            if (rowsEnd == Timestamps.END) {
+                return List.of();
+            }
+            if (index.isEmpty()) {
+                copySequentially(headerPosition + RecordFile.RECORD_OVERHEAD_BYTES + headerBytes, maxRowsEnd);
+            } else {
+                copyByIndex(index);
+            }
+            runs.forEach(Chunk::seal);
+            return runs;
+        } catch (UncheckedIOException exception) {
+            runs.forEach(run -> storage.delete(run.getPath()));
+            throw exception;
+        } finally {
+            runs.forEach(Chunk::unload);
+            source.close();
+        }
+    }
+
+    private void copyByIndex(SequencedMap<Long, LogEntry> index) {
+        for (Map.Entry<Long, LogEntry> entry : index.entrySet()) {
+            if (!(entry.getValue() instanceof LogEntry.Segment segment) || segment.rowCount() == 0) {
+                // The index has all of an entry without rows.
+                appendEntry(EncodedEntry.encode(entry.getValue()));
+                continue;
+            }
+            byte[] payload = tryRead(entry.getKey());
+            if (payload != null) {
+                appendEntry(new EncodedEntry(segment, payload));
+            } else if (!trySkipEntry(segment.rowsEnd())) {
+                return;
+            }
+        }
+    }
+
+    /** Without an index, a damaged record is known to be one entry only if an intact entry follows at its stated size. */
+    private void copySequentially(long firstPosition, long maxRowsEnd) {
+        for (long position = firstPosition; ; ) {
+            byte[] payload = tryRead(position);
+            boolean isDamaged = payload == null;
+            if (isDamaged) {
+                position += source.readRecordSize(position);
+                payload = source.tryRead(position);
+            }
+            if (payload == null || !Chunk.isEntry(payload) || (isDamaged && !trySkipEntry(maxRowsEnd))) {
+                return;
+            }
+            appendEntry(EncodedEntry.decode(payload));
+            position += RecordFile.RECORD_OVERHEAD_BYTES + payload.length;
+        }
+    }
+
+    private byte @Nullable [] tryRead(long position) {
+        byte[] payload = source.tryRead(position);
+        return payload != null ? payload : source.tryReadWithCorrectedLength(position);
+    }
+
+    private void appendEntry(EncodedEntry entry) {
+        if (currentRun == null) {
+            currentRun = Chunk.create(storage, targetPaths.apply(nextIndex), nextIndex, rowsEnd);
+            runs.add(currentRun);
+        }
+        currentRun.append(entry);
+        nextIndex++;
+        if (entry.entry() instanceof LogEntry.Segment segment) {
+            rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
+        }
+    }
+
+    private boolean trySkipEntry(long entryRowsEnd) {
+        currentRun = null;
+        rowsEnd = Math.max(rowsEnd, entryRowsEnd);
+        return nextIndex++ <= checkpointIndex;
+    }
+}
