@@ -6,17 +6,24 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Operations on directory trees. */
 public final class Directories {
     private Directories() {}
 
-    /** Creates a directory and its missing ancestors with access for the owner only. */
+    /** Durably creates a directory and its missing ancestors with access for the owner only. */
     public static void createPrivate(Path directory) throws IOException {
-        if (!Files.isDirectory(directory)) {
+        List<Path> missingDirectories = Stream.iterate(
+                        directory.toAbsolutePath(), path -> path != null && !Files.isDirectory(path), Path::getParent)
+                .toList();
+        if (!missingDirectories.isEmpty()) {
             Files.createDirectories(
                     directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        }
+        for (Path path : missingDirectories) {
+            DiskSyncer.syncDirectory(DiskSyncer.getParent(path));
         }
     }
 
