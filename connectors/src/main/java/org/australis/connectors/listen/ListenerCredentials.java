@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import javax.net.ssl.SSLServerSocket;
 import org.australis.core.AustralisException;
+import org.australis.runtime.security.SecretFiles;
 
 /**
  * The PEM files of a TLS listener.
@@ -17,6 +18,7 @@ import org.australis.core.AustralisException;
 public record ListenerCredentials(Path certificate, Path key, Path authority) {
     /** Returns an unbound socket that requires TLS 1.3 and a trusted certificate from each sender. */
     ServerSocket createServerSocket() throws IOException {
+        String _ = SecretFiles.readOwnerOnlySecret(key);
         try {
             JdkSslContext context = (JdkSslContext) SslContextBuilder.forServer(certificate.toFile(), key.toFile())
                     .trustManager(authority.toFile())

@@ -62,7 +62,7 @@ public final class SecretFiles {
     }
 
     /** Like {@link #readSecret}, but throws INVALID if the group or others have access to {@code file}. */
-    static String readOwnerOnlySecret(Path file) {
+    public static String readOwnerOnlySecret(Path file) {
         String secret = readSecret(file);
         try {
             Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
