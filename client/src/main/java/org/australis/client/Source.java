@@ -26,6 +26,7 @@ public final class Source implements AutoCloseable {
     private final @Nullable LockedStorage spoolStorage;
     private final @Nullable SourceJournal journal;
     private final SourceSender sender;
+    private final AcknowledgementOrder acknowledgementOrder = new AcknowledgementOrder();
     private final CompletableFuture<Void> recoveryCompletion;
 
     /** Call it on the event loop. */
@@ -82,15 +83,17 @@ public final class Source implements AutoCloseable {
      * @param from {@code Timestamps.BEGINNING} stands for the start of the streams
      * @param to {@code Timestamps.END} closes the streams
      * @param rows all columns of the table; the arrays must not be modified afterwards
-     * @return completes on the event loop when every ingest member has synced the rows, or fails with INVALID, NOT_FOUND
+     * @return completes on the event loop when every ingest member has synced the rows and the earlier segments of
+     *     {@code streams} have an outcome, or fails with INVALID, NOT_FOUND
      *     or CONFLICT if they are refused. TRIMMED is no refusal: the span is committed, but a resend could not be compared.
      *     Cancelling it stops the resending.
      */
     public CompletableFuture<Void> send(List<String> streams, long from, long to, Batch rows) {
         List<String> streamNames = List.copyOf(streams);
         return quota.runBelowLimits(() -> {
-            CompletableFuture<Void> acknowledgement =
-                    loop.process().submit(() -> sender.send(streamNames, from, to, rows));
+            CompletableFuture<Void> acknowledgement = loop.process()
+                    .submit(() ->
+                            acknowledgementOrder.addSegment(streamNames, sender.send(streamNames, from, to, rows)));
             long rowBytes = rows.estimateBytes();
             quota.addSegment(rowBytes, acknowledgement);
             writeJournal(rowBytes, SourceJournal::syncSegments);
@@ -124,6 +127,16 @@ public final class Source implements AutoCloseable {
         }
     }
 
+    /**
+     * Waits until a primary has compared each segment sent so far with its log. Unlike {@link #flush}, it needs no commit,
+     * so it also returns during a split. The futures of the refused segments have failed by then.
+     */
+    public void waitForAdmissions() {
+        loop.call(sender::collectAdmissions);
+        // This task follows the callbacks of the last outcome.
+        loop.await(loop.process().compute(() -> true));
+    }
+
     /** Returns the approximate size of the segments that are neither acknowledged nor refused. */
     public long getUnacknowledgedBytes() {
         return quota.getUnacknowledgedBytes();
@@ -146,6 +159,10 @@ public final class Source implements AutoCloseable {
         }
         loop.process().execute(() -> {
             try (LockedStorage _ = spoolStorage) {
+                acknowledgementOrder.failDelayedSegments(new AustralisException(
+                        AustralisException.Code.UNAVAILABLE,
+                        "the source of table '" + definition.name()
+                                + "' was closed before the acknowledgement of an earlier segment"));
                 sender.close();
             }
         });

@@ -185,9 +185,12 @@ final class PartitionChannel implements MemberConnection.Listener {
         }
         if (receipt.position() != null) {
             requeuePausedSegments(2);
+            if (receipt.refusal() == null || receipt.refusal().code() == AustralisException.Code.TRIMMED) {
+                segment.admission.complete(null);
+            }
             commitTracker.addSegment(segment, receipt.position(), receipt);
         } else if (receipt.refusal() != null) {
-            segment.complete(receipt.refusal());
+            segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
         } else if (!receipt.details().pausedStream().isEmpty()) {
             pausedSegments.add(segment);
             segment.reportPause(receipt.details().pausedStream());
@@ -205,7 +208,7 @@ final class PartitionChannel implements MemberConnection.Listener {
             holeMonitor.recordHole(hole, endpoint.monotonicNanos());
         }
         if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.TRIMMED) {
-            segment.complete(receipt.refusal());
+            segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
         } else {
             segment.acknowledge(receipt.details().abandonedRows(), receipt.refusal(), endpoint.scheduler());
         }

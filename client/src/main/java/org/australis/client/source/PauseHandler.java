@@ -15,4 +15,7 @@ public interface PauseHandler {
      * event loop. The segment stays in the spool until this returns, and fails if this throws.
      */
     void storeAbandonedRows(Batch rows);
+
+    /** Like {@link #storeAbandonedRows}, for all rows of a segment that the cluster has refused. */
+    default void storeRefusedRows(Batch rows) {}
 }

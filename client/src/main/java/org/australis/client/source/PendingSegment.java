@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
@@ -21,6 +23,8 @@ final class PendingSegment {
     final long id;
     final List<String> streams;
     final CompletableFuture<Void> future = new CompletableFuture<>();
+    /** Completes when a primary has admitted the segment, which may be long before its commit. */
+    final CompletableFuture<Void> admission = new CompletableFuture<>();
     /** The positions of its receipts, one for each primary that has logged it. */
     final List<LogPosition> receiptPositions = new ArrayList<>(0);
 
@@ -73,19 +77,40 @@ final class PendingSegment {
             complete(trimmedOutcome);
             return;
         }
+        storeRows(
+                rows -> handler.storeAbandonedRows(
+                        rows.gather(abandonedRows.stream().toArray(), abandonedRows.cardinality())),
+                "abandoned",
+                trimmedOutcome,
+                scheduler);
+    }
+
+    /** Fails the segment with {@code refusal}. If that releases its rows, the pause handler stores them first. */
+    void applyRefusal(AustralisException refusal, Scheduler scheduler) {
+        if (future.isDone() || storingRows) {
+            return;
+        }
+        if (pauseHandler == null || isRetriable(refusal) || refusal.code() == AustralisException.Code.TRIMMED) {
+            complete(refusal);
+        } else {
+            storeRows(pauseHandler::storeRefusedRows, "refused", refusal, scheduler);
+        }
+    }
+
+    private void storeRows(
+            Consumer<Batch> store, String rowKind, @Nullable AustralisException outcome, Scheduler scheduler) {
         storingRows = true;
         byte[] encodedRows = entry.readRows();
         Futures.addCallbacks(
                 scheduler.offload(() -> {
-                    int[] indexes = abandonedRows.stream().toArray();
-                    handler.storeAbandonedRows(BatchCodec.decode(encodedRows).gather(indexes, indexes.length));
+                    store.accept(BatchCodec.decode(encodedRows));
                     return true;
                 }),
-                _ -> complete(trimmedOutcome),
+                _ -> complete(outcome),
                 // UNAVAILABLE keeps the segment in a spool directory.
                 error -> complete(new AustralisException(
                         AustralisException.Code.UNAVAILABLE,
-                        "cannot store the abandoned rows of a segment: " + error.getMessage(),
+                        "cannot store the " + rowKind + " rows of a segment: " + error.getMessage(),
                         error)));
     }
 

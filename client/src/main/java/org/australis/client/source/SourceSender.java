@@ -106,6 +106,14 @@ public final class SourceSender {
         pendingSegments.values().forEach(segment -> visitor.accept(segment.future, segment.getByteCount()));
     }
 
+    /** Returns a future that completes when a primary has admitted each unacknowledged segment, or it has an outcome. */
+    public CompletableFuture<Void> collectAdmissions() {
+        return CompletableFuture.allOf(pendingSegments.values().stream()
+                .filter(segment -> !segment.admission.isDone())
+                .map(segment -> segment.admission)
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
     /** Deletes the spools that the senders of a crashed process have left. Call it before the first sender is created. */
     public static void deleteSpools(Storage storage) {
         storage.delete(SPOOL_ROOT);
@@ -198,6 +206,7 @@ public final class SourceSender {
         pendingSegments.remove(segment.id);
         unroutedSegments.remove(segment.id);
         channelsByRegion.values().forEach(channel -> channel.removeSegment(segment));
+        segment.admission.complete(null);
     }
 
     /** Hands a segment to its channel or refuses it. Returns false if one of its streams is unknown. */
