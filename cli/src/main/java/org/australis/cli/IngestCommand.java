@@ -112,7 +112,7 @@ final class IngestCommand implements Callable<Integer> {
     @Nullable
     Path spoolDirectory;
 
-    @Option(names = "--no-spool", description = "Neither write a spool directory nor read one.")
+    @Option(names = "--no-spool", description = "Write no spool. Those of earlier runs are still sent.")
     boolean noSpool;
 
     @Mixin
@@ -146,7 +146,7 @@ final class IngestCommand implements Callable<Integer> {
         KafkaInput topic = kafka.topic == null ? null : createKafkaInput(kafka.topic, options, messages);
         List<Input> inputs = follow && !paths.contains(InputFiles.STANDARD_INPUT)
                 ? List.of(Input.fromGrowingFile(paths.getFirst()))
-                : InputFiles.createInputs(paths);
+                : InputFiles.createIngestInputs(paths);
         // A socket or topic does not repeat the rows that earlier runs have rejected.
         OpenOption[] rejectsOptions = topic != null || listen.address != null
                 ? new OpenOption[] {StandardOpenOption.CREATE, StandardOpenOption.APPEND}
@@ -205,20 +205,32 @@ final class IngestCommand implements Callable<Integer> {
     }
 
     private IngestOptions createOptions(List<Path> paths) {
-        IngestOptions.Mode mode = follow || paths.contains(InputFiles.STANDARD_INPUT)
-                ? IngestOptions.Mode.REPEATABLE
-                : IngestOptions.Mode.FILES;
+
         return new IngestOptions(
                 layout.collectLayoutOptions(),
                 new StreamSelection(streams, sites, allStreams),
-                listen.address != null ? IngestOptions.Mode.UNREPEATABLE : mode,
+                selectMode(paths),
                 new BoundaryOptions(maxDisorder, maxLag, listen.senderCount),
                 Objects.requireNonNullElse(speed, pace ? 1 : Double.POSITIVE_INFINITY),
                 close ? Timestamps.END : until,
                 resume,
                 Objects.requireNonNullElse(spoolDirectory, cluster.path.resolve("spool")),
                 !noSpool && kafka.topic == null,
+                // The name of a table's spool directory has no dot.
+                spoolDirectory == null ? null : spoolDirectory.resolve(".boundaries"),
                 listBoundaryDirectories());
+    }
+
+    private IngestOptions.Mode selectMode(List<Path> paths) {
+        if (kafka.topic != null) {
+            return IngestOptions.Mode.TOPIC;
+        }
+        if (listen.address != null) {
+            return IngestOptions.Mode.UNREPEATABLE;
+        }
+        return follow || paths.contains(InputFiles.STANDARD_INPUT)
+                ? IngestOptions.Mode.REPEATABLE
+                : IngestOptions.Mode.FILES;
     }
 
     /** The last one is in the user's state directory, for a cluster directory that is read-only. */
@@ -228,13 +240,9 @@ final class IngestCommand implements Callable<Integer> {
                 stateHome.isEmpty() ? Path.of(System.getProperty("user.home"), ".local", "state") : Path.of(stateHome);
         UUID clusterKey = UUID.nameUUIDFromBytes(
                 cluster.path.toAbsolutePath().normalize().toString().getBytes(StandardCharsets.UTF_8));
-        // The name of a table's spool directory has no dot.
-        return Stream.concat(
-                        Stream.ofNullable(spoolDirectory).map(directory -> directory.resolve(".boundaries")),
-                        Stream.of(
-                                cluster.path.resolve("boundaries"),
-                                stateDirectory.resolve("australis", "boundaries", clusterKey.toString())))
-                .toList();
+        return List.of(
+                cluster.path.resolve("boundaries"),
+                stateDirectory.resolve("australis", "boundaries", clusterKey.toString()));
     }
 
     private KafkaInput createKafkaInput(String topic, IngestOptions options, PrintWriter messages) throws IOException {

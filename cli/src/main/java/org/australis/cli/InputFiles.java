@@ -13,8 +13,21 @@ import org.australis.core.AustralisException;
 /** Interprets the file arguments of {@code run} and {@code ingest}. */
 final class InputFiles {
     static final Path STANDARD_INPUT = Path.of("-");
+    private static final Path STANDARD_INPUT_DEVICE = Path.of("/dev/stdin");
 
     private InputFiles() {}
+
+    /** Like {@link #createInputs}, and marks each input that is not a regular file as a pipe. */
+    static List<Input> createIngestInputs(List<Path> files) throws IOException {
+        List<Input> inputs = createInputs(files);
+        for (int index = 0; index < files.size(); index++) {
+            Path file = files.get(index);
+            if (!Files.isRegularFile(file.equals(STANDARD_INPUT) ? STANDARD_INPUT_DEVICE : file)) {
+                inputs.set(index, inputs.get(index).toPipe());
+            }
+        }
+        return inputs;
+    }
 
     /** Returns the inputs of one table. A file that is listed twice is refused, since its rows would count twice. */
     static List<Input> createInputs(List<Path> files) throws IOException {

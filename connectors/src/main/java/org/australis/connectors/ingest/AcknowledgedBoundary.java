@@ -1,6 +1,8 @@
 package org.australis.connectors.ingest;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,12 +20,38 @@ final class AcknowledgedBoundary {
     private long boundary = Timestamps.BEGINNING;
     private long storedBoundary = Timestamps.BEGINNING;
 
-    private record Update(List<String> streams, StreamHistory history) {}
+    private record Update(List<String> streams, StreamHistory history, CompletableFuture<Void> acknowledgement) {
+        boolean isAcknowledged() {
+            return acknowledgement.state() == Future.State.SUCCESS;
+        }
+    }
 
-    private record Step(long to, List<Update> updates, CompletableFuture<Void> acknowledgement) {}
+    private record Step(long to, List<Update> updates) {}
 
     AcknowledgedBoundary(BoundaryFile file) {
         this.file = file;
+    }
+
+    /** Adds the empty spans of segments that are about to be sent without a spool. The input has no row before {@code inputStart}. */
+    void addIntents(List<SegmentCutter.Segment> segments, long inputStart) {
+        for (SegmentCutter.Segment segment : segments) {
+            List<Span> emptySpans = listEmptySpans(segment, inputStart);
+            if (!emptySpans.isEmpty()) {
+                file.addIntent(segment.streams(), new StreamHistory(Timestamps.BEGINNING, emptySpans));
+            }
+        }
+    }
+
+    /** Stores that rows of {@code streams} before {@code to} are about to be sent, so that no later run declares their span empty. */
+    void storeIntents(List<String> streams, long to) {
+        file.addIntent(streams, new StreamHistory(to, List.of()));
+        storeBoundary();
+    }
+
+    /** Leaves only the acknowledged segments to be stored. Call it once every segment has an outcome. */
+    void removeIntents() {
+        file.removeIntents();
+        steps.forEach(this::addAcknowledgedUpdates);
     }
 
     /** Adds the segments that take all streams to the next boundary, {@code to}. The input has no row before {@code inputStart}. */
@@ -32,19 +60,19 @@ final class AcknowledgedBoundary {
             List<SegmentCutter.Segment> segments,
             long inputStart,
             List<CompletableFuture<Void>> acknowledgements) {
-        steps.add(new Step(
-                to,
-                segments.stream()
-                        .map(segment -> createUpdate(segment, inputStart))
-                        .toList(),
-                CompletableFuture.allOf(acknowledgements.toArray(CompletableFuture<?>[]::new))));
+        List<Update> updates = new ArrayList<>();
+        for (SegmentCutter.Segment segment : segments) {
+            StreamHistory history = new StreamHistory(segment.to(), listEmptySpans(segment, inputStart));
+            updates.add(new Update(segment.streams(), history, acknowledgements.get(updates.size())));
+        }
+        steps.add(new Step(to, updates));
     }
 
     /** Releases the acknowledged segments. It does no I/O. */
     void advanceBoundary() {
-        while (!steps.isEmpty() && steps.getFirst().acknowledgement().state() == Future.State.SUCCESS) {
+        while (!steps.isEmpty() && steps.getFirst().updates().stream().allMatch(Update::isAcknowledged)) {
             Step step = steps.removeFirst();
-            step.updates().forEach(update -> file.addUpdate(update.streams(), update.history()));
+            addAcknowledgedUpdates(step);
             boundary = step.to();
         }
     }
@@ -59,12 +87,16 @@ final class AcknowledgedBoundary {
         return storedBoundary;
     }
 
-    private static Update createUpdate(SegmentCutter.Segment segment, long inputStart) {
+    private void addAcknowledgedUpdates(Step step) {
+        step.updates().stream()
+                .filter(Update::isAcknowledged)
+                .forEach(update -> file.addUpdate(update.streams(), update.history()));
+    }
+
+    private static List<Span> listEmptySpans(SegmentCutter.Segment segment, long inputStart) {
         // Rows that were recovered from a spool may precede inputStart.
-        long emptyEnd = Math.min(
-                inputStart,
-                segment.rows().isEmpty() ? segment.to() : segment.rows().times()[0]);
-        List<Span> emptySpans = segment.from() < emptyEnd ? List.of(new Span(segment.from(), emptyEnd)) : List.of();
-        return new Update(segment.streams(), new StreamHistory(segment.to(), emptySpans));
+        long emptyEnd = Arrays.stream(segment.rows().times(), 0, segment.rows().rowCount())
+                .reduce(Math.min(inputStart, segment.to()), Math::min);
+        return segment.from() < emptyEnd ? List.of(new Span(segment.from(), emptyEnd)) : List.of();
     }
 }

@@ -6,10 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,20 +15,20 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
-import org.australis.runtime.Directories;
 import org.australis.runtime.security.SecretFiles;
 
 /**
  * The {@link StreamHistory} of each stream of one table, in {@code TABLE.CREATION_TIME.v1.json}. It outlives the runs, so
- * that a later one detects that the cluster has lost acknowledged spans. Concurrent runs merge their updates under a
- * file lock. The file is read from all directories, and written to the first writable one.
+ * that a later one detects that the cluster lacks spans that were sent. Concurrent runs merge their updates under a file
+ * lock.
  */
 final class BoundaryFile {
+    private static final String SUFFIX = "v1.json";
     /** A file lock does not exclude the threads of one process. */
     private static final Object PROCESS_LOCK = new Object();
 
@@ -38,67 +36,79 @@ final class BoundaryFile {
 
     private record Content(List<Group> groups) {}
 
-    private final List<Path> directories;
-    private final String fileName;
-    private final Consumer<String> messages;
-    private final Map<String, StreamHistory> initialHistories = new HashMap<>();
-    private final Map<String, StreamHistory> updates = new HashMap<>();
-    private boolean hasReportedFailure;
+    private final StateFiles files;
+    /** The histories of the streams that this run has locked, without its {@link #intents}. They replace the stored ones. */
+    private final Map<String, StreamHistory> lockedHistories = new HashMap<>();
 
-    BoundaryFile(List<Path> directories, String table, long creationTime, Consumer<String> messages) {
-        this.directories = directories;
-        this.messages = messages;
-        fileName = URLEncoder.encode(table, StandardCharsets.UTF_8) + "." + creationTime + ".v1.json";
-        for (Path directory : directories) {
-            try {
-                mergeHistories(initialHistories, readHistories(directory.resolve(fileName)));
-            } catch (IOException exception) {
-                throw new UncheckedIOException("cannot read " + directory.resolve(fileName), exception);
-            }
-        }
+    private final Map<String, StreamHistory> updates = new HashMap<>();
+    /** What this run is about to send. */
+    private final Map<String, StreamHistory> intents = new HashMap<>();
+
+    private Map<String, StreamHistory> loadedHistories = Map.of();
+    private boolean isSynced = true;
+
+    BoundaryFile(StateFiles files) {
+        this.files = files;
     }
 
-    /** Returns the history that a stream had when this run began. */
+    /** Reads the file, once this run has locked {@code streams}. */
+    void loadHistories(List<String> streams) {
+        loadedHistories = new HashMap<>();
+        for (Path path : files.listCopies(SUFFIX)) {
+            try {
+                mergeHistories(loadedHistories, readHistories(path));
+            } catch (IOException exception) {
+                throw new UncheckedIOException("cannot read " + path, exception);
+            }
+        }
+        streams.forEach(stream -> lockedHistories.put(stream, getHistory(stream)));
+    }
+
+    /** Returns the history that a stream had at the last {@link #loadHistories}. */
     StreamHistory getHistory(String stream) {
-        return initialHistories.getOrDefault(stream, StreamHistory.EMPTY);
+        return loadedHistories.getOrDefault(stream, StreamHistory.EMPTY);
     }
 
     /** The update is durable after the next {@link #syncUpdates}. */
     void addUpdate(List<String> streams, StreamHistory history) {
-        mergeHistories(updates, streams.stream().collect(Collectors.toMap(stream -> stream, _ -> history)));
+        addHistory(updates, streams, history);
     }
 
-    /** If no directory is writable, it reports that once and keeps the updates, since the input must still be sent. */
-    void syncUpdates() {
-        if (updates.isEmpty()) {
-            return;
-        }
-        List<IOException> failures = new ArrayList<>();
-        for (Path directory : directories) {
-            try {
-                writeUpdates(directory);
-                updates.clear();
-                return;
-            } catch (IOException exception) {
-                failures.add(exception);
-            }
-        }
-        if (!hasReportedFailure) {
-            hasReportedFailure = true;
-            messages.accept("cannot store the acknowledged boundaries " + failures + ", so a later ingest cannot detect"
-                    + " rows that a restore of the cluster has lost; pass a writable directory with --spool");
-        }
+    /** Like {@link #addUpdate}, for segments that the cluster may still refuse. */
+    void addIntent(List<String> streams, StreamHistory history) {
+        addHistory(intents, streams, history);
     }
 
-    private void writeUpdates(Path directory) throws IOException {
-        Directories.createPrivate(directory);
+    void removeIntents() {
+        isSynced &= intents.isEmpty();
+        intents.clear();
+    }
+
+    /** Returns false, and keeps the updates, if no directory is writable. */
+    boolean syncUpdates() {
+        if (!isSynced && files.writeCopies(SUFFIX, this::writeUpdates)) {
+            isSynced = true;
+            updates.keySet().retainAll(lockedHistories.keySet());
+            mergeHistories(lockedHistories, updates);
+            updates.clear();
+        }
+        return isSynced;
+    }
+
+    private void addHistory(Map<String, StreamHistory> target, List<String> streams, StreamHistory history) {
+        mergeHistories(target, streams.stream().collect(Collectors.toMap(stream -> stream, _ -> history)));
+        isSynced = false;
+    }
+
+    private void writeUpdates(Path path) throws IOException {
         synchronized (PROCESS_LOCK) {
-            try (FileChannel lockChannel = FileChannel.open(directory.resolve(fileName + ".lock"), CREATE, WRITE);
+            try (FileChannel lockChannel = FileChannel.open(Path.of(path + ".lock"), CREATE, WRITE);
                     FileLock _ = lockChannel.lock();
-                    FileChannel directoryChannel = FileChannel.open(directory)) {
-                Path path = directory.resolve(fileName);
+                    FileChannel directoryChannel = FileChannel.open(Objects.requireNonNull(path.getParent()))) {
                 Map<String, StreamHistory> histories = readHistories(path);
+                histories.putAll(lockedHistories);
                 mergeHistories(histories, updates);
+                mergeHistories(histories, intents);
                 Map<StreamHistory, List<String>> streamsByHistory =
                         histories.keySet().stream().collect(Collectors.groupingBy(histories::get));
                 List<Group> groups = new ArrayList<>();

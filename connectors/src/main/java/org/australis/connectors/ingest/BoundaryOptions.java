@@ -2,9 +2,7 @@ package org.australis.connectors.ingest;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.function.UnaryOperator;
 import org.australis.connectors.input.InputLayout;
-import org.australis.connectors.input.RowChunk;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record BoundaryOptions(
         @Nullable Duration maxDisorder, @Nullable Duration maxLag, int senderCount) {
-    public DisorderFilter createFilter(TableDefinition table, InputLayout layout, UnaryOperator<RowChunk> skewFilter) {
+    public DisorderFilter createFilter(TableDefinition table, InputLayout layout, ChunkFilter chunkFilter) {
         Duration limit = maxDisorder != null ? maxDisorder : maxLag;
         long defaultNanos = layout.marker() != null ? Timestamps.END : Timestamps.SECOND;
-        return new DisorderFilter(table, limit != null ? limit.toNanos() : defaultNanos, senderCount, skewFilter);
+        return new DisorderFilter(table, limit != null ? limit.toNanos() : defaultNanos, senderCount, chunkFilter);
     }
 
     /** Returns the boundary that holds once everything that has arrived by now is read. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.core.batch.Batch;
@@ -28,15 +27,15 @@ public final class DisorderFilter {
     private final String timeColumn;
     private final long maxDisorderNanos;
     private final int senderCount;
-    private final UnaryOperator<RowChunk> skewFilter;
+    private final ChunkFilter chunkFilter;
     private final NavigableMap<Long, Integer> markerCounts = new TreeMap<>();
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
     private String boundaryOrigin = "";
 
     /** {@code maxDisorderNanos} is {@code Timestamps.END} if rows do not advance the boundary. */
-    DisorderFilter(TableDefinition table, long maxDisorderNanos, int senderCount, UnaryOperator<RowChunk> skewFilter) {
-        this.skewFilter = skewFilter;
+    DisorderFilter(TableDefinition table, long maxDisorderNanos, int senderCount, ChunkFilter chunkFilter) {
+        this.chunkFilter = chunkFilter;
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.maxDisorderNanos = maxDisorderNanos;
         this.senderCount = senderCount;
@@ -66,10 +65,11 @@ public final class DisorderFilter {
 
     /** Returns the accepted rows of a chunk, and passes on its bad and late rows in line order. */
     public Batch filterRows(RowChunk readChunk, Consumer<Rejection> rejectionConsumer) {
-        RowChunk chunk = skewFilter.apply(readChunk);
+        RowChunk chunk = chunkFilter.filterChunk(readChunk);
         chunk.getMarker().ifPresent(this::addMarker);
         Batch rows = chunk.getRows();
         List<Rejection> rejections = new ArrayList<>(chunk.getRejections());
+        List<Rejection> clockRejections = new ArrayList<>();
         int[] acceptedRows = new int[rows.rowCount()];
         int acceptedCount = 0;
         for (int row = 0; row < rows.rowCount(); row++) {
@@ -79,8 +79,12 @@ public final class DisorderFilter {
                 latestTime = Math.max(latestTime, time);
             } else {
                 rejections.add(chunk.createRejection(row, timeColumn, describeLateRow(time)));
+                if (time < declaredBoundary && boundaryOrigin.equals(CLOCK_ORIGIN)) {
+                    clockRejections.add(rejections.getLast());
+                }
             }
         }
+        chunkFilter.storeClockRejections(clockRejections);
         rejections.stream().sorted(Comparator.comparingLong(Rejection::line)).forEach(rejectionConsumer);
         return acceptedCount == rows.rowCount() ? rows : rows.gather(acceptedRows, acceptedCount);
     }
@@ -94,13 +98,17 @@ public final class DisorderFilter {
         }
     }
 
+    static String describeBoundaryViolation(long time, long boundary, String origin) {
+        return "the row is late: " + Timestamps.format(time) + " is before the boundary " + Timestamps.format(boundary)
+                + ", which " + origin + " has set";
+    }
+
     private String describeLateRow(long time) {
-        return "the row is late: " + Timestamps.format(time)
-                + (time < declaredBoundary
-                        ? " is before the boundary " + Timestamps.format(declaredBoundary) + ", which " + boundaryOrigin
-                                + " has set"
-                        : " follows a row at " + Timestamps.format(latestTime) + ", but --max-disorder is "
-                                + Durations.formatDuration(maxDisorderNanos)
-                                + "; for input in blocks, raise it to the block length or use --marker");
+        return time < declaredBoundary
+                ? describeBoundaryViolation(time, declaredBoundary, boundaryOrigin)
+                : "the row is late: " + Timestamps.format(time) + " follows a row at " + Timestamps.format(latestTime)
+                        + ", but --max-disorder is "
+                        + Durations.formatDuration(maxDisorderNanos)
+                        + "; for input in blocks, raise it to the block length or use --marker";
     }
 }

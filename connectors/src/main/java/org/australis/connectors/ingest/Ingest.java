@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
+import org.australis.connectors.input.ConvertedRows;
 import org.australis.connectors.input.Input;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.InputReader;
@@ -47,11 +48,11 @@ public final class Ingest {
             return;
         }
         sendFeed(
-                (table, layout, streams, skewFilter) -> new ReaderFeed(
+                (table, layout, streams, chunkFilter) -> new ReaderFeed(
                         new InputReader(table, layout, inputs, _ -> streams),
-                        options.isUnbounded() ? options.boundaries().createFilter(table, layout, skewFilter) : null,
+                        options.isUnbounded() ? options.boundaries().createFilter(table, layout, chunkFilter) : null,
                         options.boundaries(),
-                        skewFilter),
+                        chunkFilter),
                 rejections);
     }
 
@@ -80,34 +81,49 @@ public final class Ingest {
         StreamAssigner assigner = target.createAssigner(streams);
         Path root = options.spoolRoot();
         String table = target.getTable().name();
-        List<RunDirectory> earlierRuns = options.usesSpool() ? RunDirectory.listExisting(root, table) : List.of();
-        RunDirectory directory =
-                options.usesSpool() && options.isUnbounded() ? RunDirectory.selectNew(root, table) : null;
-        AbandonedRowFile abandonedRows = new AbandonedRowFile(root, target.getTable(), messages);
-        BoundaryFile boundaryFile =
-                new BoundaryFile(options.boundaryDirectories(), table, target.getCreationTime(), messages);
+        RunDirectory directory = options.writesSpool() ? RunDirectory.selectNew(root, table) : null;
+        StateFiles stateFiles = new StateFiles(options, table, target.getCreationTime(), messages);
+        BoundaryFile boundaryFile = new BoundaryFile(stateFiles);
         AcknowledgedBoundary acknowledged = new AcknowledgedBoundary(boundaryFile);
-        try (IngestProgress progress = new IngestProgress(messages, abandonedRows);
-                SpoolRecovery recovery = new SpoolRecovery(target, earlierRuns, boundaryFile, progress, messages);
+        try (IngestProgress progress = new IngestProgress(
+                        messages,
+                        new AbandonedRowFile(root, target.getTable(), ConvertedRows.ABANDONED_SUFFIX, messages),
+                        new AbandonedRowFile(root, target.getTable(), ".rejected.jsonl", messages));
+                SpoolRecovery recovery =
+                        new SpoolRecovery(target, root, directory, stateFiles, boundaryFile, progress, messages);
                 Source source = target.openSource(createSourceOptions(directory)
-                        .withPauseHandler(progress.createPauseHandler(true))
-                        .withHoleListener(recovery::reportHole));
-                RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, target.createSkewFilter())) {
-            StreamPump pump =
-                    new StreamPump(target, options, source, progress, recovery, directory, abandonedRows, acknowledged);
+                        .withPauseHandler(progress.createPauseHandler(true, directory != null))
+                        .withHoleListener(recovery::reportHole))) {
+            // Files have no boundary that a row could advance, and a socket does not repeat its lines.
+            boolean repeatsRejections = options.isUnbounded() && options.mode() != IngestOptions.Mode.UNREPEATABLE;
+            RowIntake intake = new RowIntake(
+                    target,
+                    options,
+                    source,
+                    progress,
+                    recovery,
+                    directory,
+                    target.createSkewFilter(repeatsRejections ? stateFiles : null),
+                    rejections.skipsRows());
+            StreamPump pump = new StreamPump(target, options, source, progress, recovery, intake, acknowledged);
             try {
-                for (StreamDescription stream : streams) {
-                    pump.addStream(stream);
+                intake.addStreams(streams);
+                try (RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, intake)) {
+                    pump.sendInput(feed, rejections);
                 }
-                pump.sendInput(feed, rejections);
                 messages.accept("acknowledged " + progress.getAcknowledgedRowCount() + " rows; "
                         + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + pump.getStreamCount()
                         + " of the table's " + target.getStreamCount() + " streams" + progress.describeSkippedRows());
-            } catch (AustralisException exception) {
-                if (directory != null && options.mode() == IngestOptions.Mode.UNREPEATABLE && !progress.hasFailure()) {
-                    source.sync();
-                } else if (directory != null && INPUT_ERROR_CODES.contains(exception.code())) {
-                    discardUnsentRows(source, progress, directory, acknowledged);
+            } catch (RuntimeException exception) {
+                if (exception instanceof AustralisException error && INPUT_ERROR_CODES.contains(error.code())) {
+                    intake.storeFailure(error.code());
+                }
+                if (progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS)) {
+                    acknowledged.removeIntents();
+                }
+                if (directory != null) {
+                    keepSpool(source, directory);
+                    recovery.deleteFinishedSpools(source, Timestamps.BEGINNING);
                 }
                 throw exception;
             } finally {
@@ -134,17 +150,10 @@ public final class Ingest {
         return SourceOptions.createDurable(directory.path());
     }
 
-    /** After an error in the input, the next run has corrected input, which must not be mixed with these rows. */
-    private void discardUnsentRows(
-            Source source, IngestProgress progress, RunDirectory directory, AcknowledgedBoundary acknowledged)
-            throws InterruptedException {
-        source.releaseHeldRows(Timestamps.END);
-        boolean hasAllOutcomes = progress.waitForOutcomes(OUTCOME_TIMEOUT_NANOS);
+    /** No error deletes a spooled row: the next run of its stream sends it, or moves it to the file of rejected rows. */
+    private static void keepSpool(Source source, RunDirectory directory) {
         source.sync();
-        if (!hasAllOutcomes) {
-            messages.accept(directory.path() + " keeps the unacknowledged segments for the next ingest");
-        } else if (!progress.hasFailure()) {
-            acknowledged.storeBoundary();
+        if (!directory.hasStreamList()) {
             directory.deleteFiles();
         }
     }

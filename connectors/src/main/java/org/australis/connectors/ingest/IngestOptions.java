@@ -3,6 +3,7 @@ package org.australis.connectors.ingest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How input is sent.
@@ -12,8 +13,9 @@ import java.util.Map;
  * @param finalBoundary the boundary that the streams reach at the end at least; {@code Timestamps.END} closes them
  * @param skipsCommittedSpans whether rows of committed spans are counted and skipped, and not compared
  * @param spoolRoot the directory of the spools and of the abandoned rows
- * @param usesSpool whether unbounded input is spooled and the spools of earlier runs are read
- * @param boundaryDirectories where the acknowledged boundaries are stored, in the order of preference
+ * @param usesSpool whether unbounded input is spooled
+ * @param spoolBoundaryDirectory where a copy of the {@link StateFiles} moves with the spool, or null
+ * @param boundaryDirectories where all runs of this machine share the {@link StateFiles}, in the order of preference
  */
 public record IngestOptions(
         Map<String, String> layoutOptions,
@@ -25,15 +27,22 @@ public record IngestOptions(
         boolean skipsCommittedSpans,
         Path spoolRoot,
         boolean usesSpool,
+        @Nullable Path spoolBoundaryDirectory,
         List<Path> boundaryDirectories) {
     /** The kind of input. */
     public enum Mode {
         /** It is read whole and sorted. */
         FILES,
-        /** Rows are sent before it ends. After an error, it is corrected and repeated. */
+        /** Rows are sent before it ends. After a crash or an error, it is continued or repeated. */
         REPEATABLE,
         /** Rows are sent before it ends, and the spool has their only copy. */
-        UNREPEATABLE
+        UNREPEATABLE,
+        /** Rows are sent before it ends, and the feed resumes after its acknowledged rows. */
+        TOPIC
+    }
+
+    boolean writesSpool() {
+        return usesSpool && isUnbounded();
     }
 
     boolean isUnbounded() {

@@ -22,6 +22,7 @@ final class IngestProgress implements AutoCloseable {
     private static final long REPORT_INTERVAL_NANOS = 2 * Timestamps.SECOND;
 
     private final Consumer<String> messages;
+    private final AbandonedRowFile rejectedRows;
     private final AbandonedRowFile abandonedRows;
     /** Messages from the client's loop, which must not wait for standard error. */
     private final List<String> queuedMessages = new ArrayList<>();
@@ -45,7 +46,8 @@ final class IngestProgress implements AutoCloseable {
     private String lastReport = "";
 
     @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the timer.
-    IngestProgress(Consumer<String> messages, AbandonedRowFile abandonedRows) {
+    IngestProgress(Consumer<String> messages, AbandonedRowFile abandonedRows, AbandonedRowFile rejectedRows) {
+        this.rejectedRows = rejectedRows;
         this.abandonedRows = abandonedRows;
         this.messages = messages;
         timer.scheduleWithFixedDelay(
@@ -69,8 +71,17 @@ final class IngestProgress implements AutoCloseable {
         return Math.max(0, acknowledgedRowCount - abandonedRowCount);
     }
 
+    void storeAbandonedRows(Batch rows) {
+        abandonedRows.appendRows(rows, "rows of an abandoned span cannot enter the record");
+    }
+
+    /** Stores rows that leave a spool without being committed. */
+    void storeRejectedRows(Batch rows, String cause) {
+        rejectedRows.appendRows(rows, cause);
+    }
+
     /** {@code countsRows} is false for a source whose rows {@link #addSegment} does not count. */
-    PauseHandler createPauseHandler(boolean countsRows) {
+    PauseHandler createPauseHandler(boolean countsRows, boolean hasSpool) {
         return new PauseHandler() {
             @Override
             public void onPause(String stream) {
@@ -80,8 +91,15 @@ final class IngestProgress implements AutoCloseable {
             }
 
             @Override
+            public void storeRefusedRows(Batch rows) {
+                if (hasSpool) {
+                    storeRejectedRows(rows, "the cluster has refused spooled rows");
+                }
+            }
+
+            @Override
             public void storeAbandonedRows(Batch rows) {
-                abandonedRows.appendRows(rows);
+                IngestProgress.this.storeAbandonedRows(rows);
                 synchronized (IngestProgress.this) {
                     abandonedRowCount += countsRows ? rows.rowCount() : 0;
                 }
@@ -92,7 +110,7 @@ final class IngestProgress implements AutoCloseable {
     /** Reports, once, a span that the cluster lacks and this run cannot send. It does not block. */
     synchronized void reportHole(Hole hole) {
         String message = "the cluster lacks " + hole + ", as after a restore from a copy, and queries wait for it."
-                + " Ingest input that covers it with --resume, or abandon it with ALTER STREAM ... PAUSE and RESUME";
+                + " Ingest input that covers it with --resume. Only if its rows are gone, abandon it with ALTER STREAM ... PAUSE and RESUME";
         if (reportedMessages.add(message)) {
             queuedMessages.add(message);
         }
@@ -143,7 +161,7 @@ final class IngestProgress implements AutoCloseable {
         if (firstFailure != null) {
             String advice = firstFailure.code() == AustralisException.Code.CONFLICT
                     ? ". Committed spans cannot change: input must repeat them exactly, or begin after them."
-                            + " Pass files that overlap in time to one command, or skip those spans with --resume"
+                            + " Pass files that overlap in time to one command. With --resume, it sends only the other spans, and skips all rows of committed ones"
                     : "";
             throw new AustralisException(firstFailure.code(), firstFailure.getMessage() + advice, firstFailure);
         }

@@ -53,8 +53,8 @@ final class IngestTarget {
         return description.creationTime();
     }
 
-    ClockSkewFilter createSkewFilter() {
-        return new ClockSkewFilter(getTable(), nodeClockOffset);
+    ClockSkewFilter createSkewFilter(@Nullable StateFiles stateFiles) {
+        return new ClockSkewFilter(getTable(), nodeClockOffset, stateFiles);
     }
 
     int getStreamCount() {

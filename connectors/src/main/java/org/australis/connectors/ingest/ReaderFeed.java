@@ -3,7 +3,6 @@ package org.australis.connectors.ingest;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.australis.connectors.input.InputReader;
 import org.australis.connectors.input.ReadActivity;
 import org.australis.connectors.input.Rejection;
@@ -19,7 +18,7 @@ final class ReaderFeed implements RowFeed {
 
     private final InputReader reader;
     private final BoundaryOptions options;
-    private final UnaryOperator<RowChunk> skewFilter;
+    private final ChunkFilter chunkFilter;
 
     /** Null for files, which are read whole and so have no late rows. */
     private final @Nullable DisorderFilter filter;
@@ -32,12 +31,8 @@ final class ReaderFeed implements RowFeed {
     /** The clock applies from then on, so that a sender has time to connect. */
     private final long clockStartNanos;
 
-    ReaderFeed(
-            InputReader reader,
-            @Nullable DisorderFilter filter,
-            BoundaryOptions options,
-            UnaryOperator<RowChunk> skewFilter) {
-        this.skewFilter = skewFilter;
+    ReaderFeed(InputReader reader, @Nullable DisorderFilter filter, BoundaryOptions options, ChunkFilter chunkFilter) {
+        this.chunkFilter = chunkFilter;
         this.reader = reader;
         this.filter = filter;
         this.options = options;
@@ -49,7 +44,7 @@ final class ReaderFeed implements RowFeed {
     public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
         RowChunk chunk = Objects.requireNonNullElse(reader.pollChunk(timeoutNanos), RowChunk.EMPTY);
         if (filter == null) {
-            chunk = skewFilter.apply(chunk);
+            chunk = chunkFilter.filterChunk(chunk);
             latestMarker = Math.max(latestMarker, chunk.getMarker().orElse(Timestamps.BEGINNING));
             chunk.getRejections().forEach(rejections);
             return chunk.getRows();

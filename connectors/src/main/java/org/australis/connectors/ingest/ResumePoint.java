@@ -12,10 +12,9 @@ import org.australis.core.time.Timestamps;
  * @param boundary the end of the last span that is committed or that an earlier run has recorded
  * @param presentSpans the committed spans and those of spooled segments
  * @param abandonedSpans the spans in which the record can have no row, apart from those of spooled segments
- * @param sentEnd each missing span before it was once sent, and may have had rows
  * @param emptySpans the spans that an earlier run has sent without rows
  */
-record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, long sentEnd, SpanSet emptySpans) {
+record ResumePoint(long boundary, SpanSet presentSpans, SpanSet abandonedSpans, SpanSet emptySpans) {
     /** Returns the spans before {@link #boundary} that only the input can supply. */
     List<Span> listMissingSpans() {
         return presentSpans.findGaps(Timestamps.BEGINNING, boundary);

@@ -1,10 +1,8 @@
 package org.australis.connectors.ingest;
 
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
-import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
@@ -13,9 +11,8 @@ import org.australis.core.schema.TableDefinition;
 public interface RowFeed extends AutoCloseable {
     /** Starts a feed for a table. */
     interface Factory {
-        /** The feed passes each chunk through {@code skewFilter} before it can advance the boundary. */
-        RowFeed openFeed(
-                TableDefinition table, InputLayout layout, StreamAssigner streams, UnaryOperator<RowChunk> skewFilter);
+        /** The feed passes each chunk through {@code chunkFilter} before it can advance the boundary. */
+        RowFeed openFeed(TableDefinition table, InputLayout layout, StreamAssigner streams, ChunkFilter chunkFilter);
     }
 
     /** Returns the next rows, which may be none, and passes on the bad and late ones. */

@@ -1,22 +1,24 @@
 package org.australis.connectors.ingest;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.SYNC;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URLEncoder;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
+import org.australis.core.wire.Json;
 import org.australis.runtime.Directories;
+import org.australis.runtime.security.SecretFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The spool directory of one run of an ingest, {@code TABLE/MILLISECONDS-RANDOM}. A file in it lists the run's streams,
@@ -26,6 +28,19 @@ import org.australis.runtime.Directories;
  */
 record RunDirectory(Path path, Set<String> encodedStreams) {
     private static final String STREAM_LIST = "streams.v1";
+    private static final String INPUT_STATE = "input.v1.json";
+
+    /** Why a run has ended early. A crash leaves NONE. */
+    enum Failure {
+        NONE,
+        /** The input had an error, whose correction may change the rows before it. */
+        BAD_INPUT,
+        /** The input contradicted a committed span, so it must add nothing. */
+        CONFLICT
+    }
+
+    /** {@code firstRowTime}, in input order, tells a later run whether its own input repeats or continues this one. */
+    record InputState(long firstRowTime, Failure failure) {}
 
     static RunDirectory selectNew(Path root, String table) {
         String name = String.format(
@@ -37,18 +52,34 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     }
 
     /** Returns the directories of running and ended runs, newest first. */
-    static List<RunDirectory> listExisting(Path root, String table) {
-        try (Stream<Path> paths = Files.list(root.resolve(encodeName(table)))) {
-            return paths.filter(Files::isDirectory)
-                    .sorted()
-                    .map(RunDirectory::readStreamList)
-                    .toList()
-                    .reversed();
+    static List<RunDirectory> listExisting(Collection<Path> roots, String table) {
+        return roots.stream()
+                .map(root -> root.resolve(encodeName(table)))
+                .filter(Files::isDirectory)
+                .flatMap(directory -> listRuns(directory).stream())
+                .distinct()
+                .sorted(Comparator.comparing(Path::getFileName).reversed())
+                .map(RunDirectory::readStreamList)
+                .toList();
+    }
+
+    private static List<Path> listRuns(Path root) {
+        try (Stream<Path> paths = Files.list(root.toRealPath())) {
+            return paths.filter(Files::isDirectory).toList();
         } catch (NoSuchFileException _) {
             return List.of();
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot read the spool directory " + root, exception);
         }
+    }
+
+    /** Returns the name, which is unique among all spool directories. */
+    String getName() {
+        return path.getFileName().toString();
+    }
+
+    boolean hasStreamList() {
+        return Files.exists(path.resolve(STREAM_LIST));
     }
 
     boolean hasStream(String stream) {
@@ -58,14 +89,32 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     /** Lists {@code streams} durably. Call it before any of their rows is spooled. */
     void addStreams(List<String> streams) {
         try {
-            Files.write(
+            LineFiles.appendLines(
                     path.resolve(STREAM_LIST),
-                    streams.stream().map(RunDirectory::encodeName).toList(),
-                    CREATE,
-                    APPEND,
-                    SYNC);
+                    streams.stream().map(RunDirectory::encodeName).toList());
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot write to the spool directory " + path, exception);
+        }
+    }
+
+    void storeInputState(InputState state) {
+        try (FileChannel directoryChannel = FileChannel.open(path)) {
+            SecretFiles.writeSecret(path.resolve(INPUT_STATE), Json.MAPPER.writeValueAsString(state));
+            directoryChannel.force(true);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot write to the spool directory " + path, exception);
+        }
+    }
+
+    /** Returns null if the run has read no row, or was of an earlier release. */
+    @Nullable
+    InputState readInputState() {
+        try {
+            return Json.decode(Files.readAllBytes(path.resolve(INPUT_STATE)), InputState.class);
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot read the spool directory " + path, exception);
         }
     }
 

@@ -48,20 +48,14 @@ final class SegmentCutter {
     }
 
     /** Makes a stream take part in all later segments. */
-    void addStream(StreamDescription stream, ResumePoint resumePoint) {
-        cursorsByValue.put(
-                StreamAssigner.convertStreamName(table, stream.name()),
-                new StreamCursor(stream, resumePoint, skipsPresentSpans));
+    StreamCursor addStream(StreamDescription stream, ResumePoint resumePoint) {
+        StreamCursor cursor = new StreamCursor(stream, resumePoint, skipsPresentSpans);
+        cursorsByValue.put(StreamAssigner.convertStreamName(table, stream.name()), cursor);
+        return cursor;
     }
 
     Collection<StreamCursor> listCursors() {
         return cursorsByValue.values();
-    }
-
-    /** Returns the end of the last segment of {@code stream}, or BEGINNING. */
-    long getSentBoundary(String stream) {
-        StreamCursor cursor = cursorsByValue.get(StreamAssigner.convertStreamName(table, stream));
-        return cursor == null ? Timestamps.BEGINNING : cursor.getSentBoundary();
     }
 
     /** Returns the smallest boundary of the streams' resume points. */
@@ -95,7 +89,17 @@ final class SegmentCutter {
         }
     }
 
-    /** Returns the time of the earliest row read, or END. */
+    /** Declares that the input has every row from {@code time} on. */
+    void recordInputStart(long time) {
+        inputStart = Math.min(inputStart, time);
+    }
+
+    /** Returns the nanosecond after the latest row read, or BEGINNING. */
+    long getInputRowsEnd() {
+        return inputRowsEnd;
+    }
+
+    /** Returns the start of the time that the input covers, or END. */
     long getInputStart() {
         return inputStart;
     }

@@ -1,18 +1,20 @@
 package org.australis.connectors.ingest;
 
-import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.australis.client.Source;
@@ -26,67 +28,92 @@ import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.protocol.source.Hole;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes over the spools that ended runs have left. A run opens only those with one of its own streams, and does so before
- * it sends to that stream, since it would otherwise declare the spooled span empty.
+ * Takes over streams from the other runs of this machine. Before a run sends to a stream, it locks the stream and opens
+ * each spool that has it, since it would otherwise declare the spooled span empty.
  */
 final class SpoolRecovery implements AutoCloseable {
     private static final int MAX_REFRESH_COUNT = 10;
-
-    /**
-     * The spool of an ended run.
-     *
-     * @param heldRows the rows of the streams that this run has not resumed
-     * @param boundaries the end of its last segment, by stream
-     * @param heldEnd the end of all held rows
-     * @param unconfirmedBoundaries the acknowledged boundaries, by stream, that the cluster has not shown. The spool is
-     *     the only evidence that the span before each is not empty.
-     */
-    private record OpenSpool(
-            RunDirectory directory,
-            Source source,
-            CompletableFuture<Void> completion,
-            Map<String, Batch> heldRows,
-            Map<String, Long> boundaries,
-            long heldEnd,
-            Map<String, Long> unconfirmedBoundaries) {}
+    /** The state file that lists the spool directories of all runs, which may differ in {@code --spool}. */
+    private static final String ROOT_LIST = "spools.v1";
 
     private final IngestTarget target;
+    private final Path spoolRoot;
+    private final @Nullable RunDirectory ownDirectory;
+    private final StateFiles stateFiles;
     private final BoundaryFile boundaryFile;
     private final IngestProgress progress;
     private final Consumer<String> messages;
-    private final List<RunDirectory> unopenedDirectories;
-    private final List<OpenSpool> openSpools = new ArrayList<>();
+    private final StreamLocks locks;
+    /** By directory name, and so oldest first. */
+    private final Map<String, RecoveredSpool> openSpools = new TreeMap<>();
+    /** The time of the first row of each run whose spool was opened, by directory name. */
+    private final NavigableMap<String, Long> firstRowTimes = new TreeMap<>();
+    /** The streams whose held rows were left in each closed spool. */
+    private final Map<Path, List<String>> remainingStreams = new TreeMap<>();
+
+    private final Set<String> reportedSpools = new HashSet<>();
+    /** The spools from which held rows were taken. */
+    private final Set<String> continuedSpools = new HashSet<>();
+
+    private final Set<String> resumedStreams = new HashSet<>();
+    private final Set<String> takenStreams = new HashSet<>();
     private final Map<String, Long> boundaries = new HashMap<>();
     /** The spans of the recovered segments, by stream. The client's loop reads it too. */
     private final Map<String, List<Span>> pendingSpans = new ConcurrentHashMap<>();
-
     /** Once these are spent, a stale status costs only a resend of committed rows. */
     private int remainingRefreshCount = MAX_REFRESH_COUNT;
 
     SpoolRecovery(
             IngestTarget target,
-            List<RunDirectory> directories,
+            Path spoolRoot,
+            @Nullable RunDirectory ownDirectory,
+            StateFiles stateFiles,
             BoundaryFile boundaryFile,
             IngestProgress progress,
             Consumer<String> messages) {
-        this.boundaryFile = boundaryFile;
         this.target = target;
+        this.spoolRoot = spoolRoot;
+        this.ownDirectory = ownDirectory;
+        this.stateFiles = stateFiles;
+        this.boundaryFile = boundaryFile;
         this.progress = progress;
         this.messages = messages;
-        unopenedDirectories = new ArrayList<>(directories);
+        String rootLine = spoolRoot.toAbsolutePath().toString();
+        if (ownDirectory != null && !stateFiles.readLines(ROOT_LIST).contains(rootLine)) {
+            stateFiles.appendLines(ROOT_LIST, List.of(rootLine));
+        }
+        locks = new StreamLocks(stateFiles, messages);
     }
 
-    /** Opens the spools of a stream, and combines them with its history and its status. */
+    /** Waits until no other run has one of {@code streams}, and opens their spools. */
+    void acquireStreams(List<String> streams) throws InterruptedException {
+        boolean hasWaited = false;
+        for (String stream : streams.stream().sorted().toList()) {
+            if (!locks.tryLockStream(stream)) {
+                locks.waitForLock(stream);
+                hasWaited = true;
+            }
+        }
+        resumedStreams.addAll(streams);
+        for (RunDirectory directory : listUnopenedDirectories()) {
+            if (streams.stream().anyMatch(directory::hasStream)) {
+                hasWaited |= openSpool(directory);
+            }
+        }
+        // Another run stores the boundaries of a spool before it deletes it, so they are read after the listing.
+        boundaryFile.loadHistories(streams);
+        if (hasWaited) {
+            target.refreshStatuses();
+        }
+    }
+
+    /** Combines the spools of an acquired stream with its history and its status. */
     ResumePoint resumeStream(StreamDescription description) throws InterruptedException {
         StreamStatus status = target.fetchInitialStatus(description);
         String stream = description.name();
-        for (RunDirectory directory : List.copyOf(unopenedDirectories)) {
-            if (directory.hasStream(stream)) {
-                tryOpenSpool(directory);
-            }
-        }
         StreamHistory history = boundaryFile.getHistory(stream);
         long acknowledgedBoundary = Math.max(history.boundary(), findAcknowledgedBoundary(stream));
         // A member that has just restarted knows its log, but not yet how much of it is committed.
@@ -104,24 +131,50 @@ final class SpoolRecovery implements AutoCloseable {
         // A recovered segment stores its own abandoned rows.
         pendingSpans.getOrDefault(stream, List.of()).forEach(span -> abandonedSpans.remove(span.from(), span.to()));
         return new ResumePoint(
-                Math.max(
-                        status.findLastBoundary(),
-                        Math.max(history.boundary(), boundaries.getOrDefault(stream, Timestamps.BEGINNING))),
+                Math.max(status.findLastBoundary(), findSentBoundary(stream)),
                 presentSpans,
                 abandonedSpans,
-                boundaries.containsKey(stream) ? Timestamps.END : history.boundary(),
                 history.collectEmptySpans());
+    }
+
+    /** Returns whether input whose first row is at {@code firstRowTime} continues that of the latest recovered run. */
+    boolean isContinuation(long firstRowTime) {
+        return !firstRowTimes.isEmpty()
+                && firstRowTime > firstRowTimes.lastEntry().getValue();
+    }
+
+    /** Rejects the held rows of the failed runs whose input this run repeats, since its correction may change them. */
+    void rejectCorrectedRows(long firstRowTime) {
+        openSpools.forEach((name, spool) -> {
+            if (spool.hasFailure(RunDirectory.Failure.BAD_INPUT)
+                    && firstRowTime <= Objects.requireNonNull(spool.inputState).firstRowTime()
+                    && !continuedSpools.contains(name)) {
+                spool.rejectHeldRows(
+                        progress,
+                        "the input repeats that of a failed run, and replaces the rows that were not sent then");
+            }
+        });
+    }
+
+    /** Returns the time of the earliest held row that is not taken, or END. */
+    long findHeldStart() {
+        return openSpools.values().stream()
+                .mapToLong(RecoveredSpool::findHeldStart)
+                .min()
+                .orElse(Timestamps.END);
     }
 
     /** Returns the held rows of a resumed stream that no spooled segment has. */
     Batch takeHeldRows(String stream) {
+        takenStreams.add(stream);
         List<Batch> batches = new ArrayList<>();
-        for (OpenSpool spool : openSpools) {
-            Batch rows = spool.heldRows().remove(stream);
+        openSpools.forEach((name, spool) -> {
+            Batch rows = spool.heldRows.remove(stream);
             if (rows != null) {
+                continuedSpools.add(name);
                 batches.add(rows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END));
             }
-        }
+        });
         return Batch.concatenate(batches);
     }
 
@@ -134,14 +187,12 @@ final class SpoolRecovery implements AutoCloseable {
 
     /** Reports the missing spans that this run has not sent. Call it once every segment is acknowledged. */
     void reportMissingSpans(Collection<StreamCursor> cursors) throws InterruptedException {
-        if (cursors.stream().allMatch(cursor -> cursor.listMissingSpans().isEmpty())
-                && openSpools.stream()
-                        .allMatch(spool -> spool.unconfirmedBoundaries().isEmpty())) {
+        if (cursors.stream().allMatch(cursor -> cursor.listMissingSpans().isEmpty())) {
             return;
         }
         // The first status may have come from a member that had not heard of the latest commits.
         target.refreshStatuses();
-        openSpools.forEach(spool -> removeCommittedBoundaries(spool.unconfirmedBoundaries()));
+
         Map<Span, List<String>> streamsBySpan = new LinkedHashMap<>();
         for (StreamCursor cursor : cursors) {
             SpanSet committedSpans = Objects.requireNonNull(target.findStatus(cursor.stream.name()))
@@ -156,11 +207,12 @@ final class SpoolRecovery implements AutoCloseable {
                 (span, streams) -> progress.reportHole(new Hole(streams.getFirst(), streams.size(), span)));
     }
 
-    /** Opens the spool of the latest ended run, and returns its streams. For input that names no stream itself. */
-    List<String> openLatestSpool() throws InterruptedException {
-        for (RunDirectory directory : List.copyOf(unopenedDirectories)) {
-            List<String> streams = listStreams(directory);
-            if (!streams.isEmpty() && tryOpenSpool(directory)) {
+    /** Locks and returns the streams of the latest ended run that no other run has. For input that names no stream itself. */
+    List<String> lockLatestStreams() {
+        for (RunDirectory directory : listUnopenedDirectories()) {
+            List<String> streams =
+                    listStreams(directory).stream().filter(locks::tryLockStream).toList();
+            if (!streams.isEmpty()) {
                 return streams;
             }
         }
@@ -168,57 +220,54 @@ final class SpoolRecovery implements AutoCloseable {
     }
 
     /**
-     * Deletes the spools that are done. {@code source} has been sent all resumed rows before {@code sentTime}, and the
-     * segments that {@code cutter} has cut.
+     * Deletes the spools that are done, and closes those that the runs of other streams need. {@code source} has been sent
+     * all taken rows before {@code sentTime}.
      */
-    void deleteFinishedSpools(Source source, long sentTime, SegmentCutter cutter) {
-        for (OpenSpool spool : List.copyOf(openSpools)) {
-            spool.unconfirmedBoundaries()
-                    .entrySet()
-                    .removeIf(boundary -> cutter.getSentBoundary(boundary.getKey()) >= boundary.getValue());
-            if (spool.completion().state() == Future.State.SUCCESS
-                    && spool.unconfirmedBoundaries().isEmpty()
-                    && spool.heldRows().isEmpty()
-                    && spool.heldEnd() <= sentTime) {
-                source.sync();
-                spool.source().sync();
-                spool.boundaries()
+    void deleteFinishedSpools(Source source, long sentTime) {
+        for (RecoveredSpool spool : List.copyOf(openSpools.values())) {
+            if (spool.isFinished(sentTime)) {
+                if (continuedSpools.contains(spool.directory.getName())) {
+                    source.sync();
+                }
+                spool.source.sync();
+                spool.source
+                        .getRecovery()
+                        .boundaries()
                         .forEach((stream, boundary) ->
                                 boundaryFile.addUpdate(List.of(stream), new StreamHistory(boundary, List.of())));
-                boundaryFile.syncUpdates();
-                openSpools.remove(spool);
-                spool.directory().deleteFiles();
-                spool.source().close();
+                if (boundaryFile.syncUpdates()) {
+                    spool.directory.deleteFiles();
+                }
+                closeSpool(spool);
+            } else if (spool.isAcknowledged()
+                    && !spool.heldRows.isEmpty()
+                    && Collections.disjoint(resumedStreams, spool.heldRows.keySet())) {
+                closeSpool(spool);
             }
         }
     }
 
     @Override
     public void close() {
-        for (OpenSpool spool : openSpools) {
-            spool.source().close();
-            if (!spool.heldRows().isEmpty()) {
-                messages.accept(spool.directory().path() + " keeps rows for the next ingest of the streams "
-                        + spool.heldRows().keySet());
+        List.copyOf(openSpools.values()).forEach(this::closeSpool);
+        locks.close();
+        remainingStreams.forEach((path, streams) -> {
+            if (!streams.isEmpty()) {
+                messages.accept(path + " keeps rows for the next ingest of the streams " + streams);
             }
-        }
-    }
-
-    private Map<String, Long> findUnconfirmedBoundaries(SourceJournal.Recovery recovery) {
-        Map<String, Long> unconfirmed = new HashMap<>(recovery.boundaries());
-        unconfirmed.keySet().retainAll(Set.copyOf(target.listStreamNames()));
-        recovery.pendingSpans()
-                .forEach((stream, spans) ->
-                        unconfirmed.remove(stream, spans.getLast().to()));
-        removeCommittedBoundaries(unconfirmed);
-        return unconfirmed;
-    }
-
-    private void removeCommittedBoundaries(Map<String, Long> boundariesByStream) {
-        boundariesByStream.entrySet().removeIf(boundary -> {
-            StreamStatus status = target.findStatus(boundary.getKey());
-            return status != null && status.findLastBoundary() >= boundary.getValue();
         });
+    }
+
+    private void closeSpool(RecoveredSpool spool) {
+        openSpools.remove(spool.directory.getName());
+        remainingStreams.put(spool.directory.path(), List.copyOf(spool.heldRows.keySet()));
+        spool.source.close();
+    }
+
+    /** Returns the end of the last segment that a run of this machine has cut. */
+    private long findSentBoundary(String stream) {
+        return Math.max(
+                boundaryFile.getHistory(stream).boundary(), boundaries.getOrDefault(stream, Timestamps.BEGINNING));
     }
 
     /** Returns the end of the last span that a spool knows of and has no segment for. */
@@ -238,16 +287,37 @@ final class SpoolRecovery implements AutoCloseable {
         return target.listStreamNames().stream().filter(directory::hasStream).toList();
     }
 
-    /** Returns false if the directory is gone, or locked by a running ingest. */
-    private boolean tryOpenSpool(RunDirectory directory) throws InterruptedException {
-        unopenedDirectories.remove(directory);
-        if (!Files.exists(directory.path())) {
-            return false;
+    private List<RunDirectory> listUnopenedDirectories() {
+        List<Path> roots = Stream.concat(
+                        Stream.of(spoolRoot),
+                        stateFiles.readLines(ROOT_LIST).stream().map(Path::of))
+                .toList();
+        return RunDirectory.listExisting(roots, target.getTable().name()).stream()
+                .filter(directory -> !openSpools.containsKey(directory.getName()))
+                .filter(directory ->
+                        ownDirectory == null || !ownDirectory.getName().equals(directory.getName()))
+                .toList();
+    }
+
+    /** Returns whether it had to wait for another run that had the spool open. */
+    private boolean openSpool(RunDirectory directory) throws InterruptedException {
+        int attemptCount = 0;
+        while (directory.hasStreamList() && !tryOpenSpool(directory)) {
+            if (attemptCount++ == 0) {
+                messages.accept(
+                        "another ingest is sending the spool " + directory.path() + "; waiting until it is done");
+            }
+            Thread.sleep(IngestTarget.RETRY_DELAY);
         }
+        return attemptCount > 0;
+    }
+
+    /** Returns false if a running ingest has locked the directory. */
+    private boolean tryOpenSpool(RunDirectory directory) throws InterruptedException {
         Source source;
         try {
             source = target.openSource(SourceOptions.createDurable(directory.path())
-                    .withPauseHandler(progress.createPauseHandler(false))
+                    .withPauseHandler(progress.createPauseHandler(false, true))
                     .withHoleListener(_ -> {}));
         } catch (AustralisException exception) {
             if (exception.code() != AustralisException.Code.CONFLICT) {
@@ -266,26 +336,25 @@ final class SpoolRecovery implements AutoCloseable {
         Map<String, Batch> heldRows = target.getTable().streamColumn() >= 0
                 ? target.groupByStream(recovery.heldRows())
                 : new HashMap<>(Map.of(listStreams(directory).getFirst(), recovery.heldRows()));
-        heldRows.replaceAll(
-                (stream, rows) -> rows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END));
+        boundaryFile.loadHistories(List.of());
+        heldRows.replaceAll((stream, rows) -> rows.slice(findSentBoundary(stream), Timestamps.END));
         heldRows.values().removeIf(Batch::isEmpty);
-        Batch allRows = Batch.concatenate(List.copyOf(heldRows.values()));
-        long heldEnd = Arrays.stream(allRows.times(), 0, allRows.rowCount())
-                .map(time -> time + 1)
-                .max()
-                .orElse(Timestamps.BEGINNING);
-        CompletableFuture<Void> completion = source.getRecoveryCompletion();
-        openSpools.add(new OpenSpool(
-                directory,
-                source,
-                completion,
-                heldRows,
-                Map.copyOf(recovery.boundaries()),
-                heldEnd,
-                findUnconfirmedBoundaries(recovery)));
-        CompletableFuture<Void> _ = progress.addSegment(0, Timestamps.BEGINNING, completion);
-        messages.accept("recovered " + recovery.segmentCount() + " unacknowledged segments and " + allRows.rowCount()
-                + " unsent rows from " + directory.path());
+        RecoveredSpool spool = new RecoveredSpool(directory, source, heldRows);
+        heldRows.keySet().removeAll(takenStreams);
+        openSpools.put(directory.getName(), spool);
+        if (spool.inputState != null) {
+            firstRowTimes.put(directory.getName(), spool.inputState.firstRowTime());
+        }
+        if (spool.hasFailure(RunDirectory.Failure.CONFLICT)) {
+            spool.rejectHeldRows(
+                    progress, "the rows of an earlier input that contradicted a committed span are not sent");
+        }
+        CompletableFuture<Void> _ = progress.addSegment(0, Timestamps.BEGINNING, spool.completion);
+        if (reportedSpools.add(directory.getName())) {
+            messages.accept("recovered " + recovery.segmentCount() + " unacknowledged segments and "
+                    + heldRows.values().stream().mapToInt(Batch::rowCount).sum() + " unsent rows from "
+                    + directory.path());
+        }
         return true;
     }
 }

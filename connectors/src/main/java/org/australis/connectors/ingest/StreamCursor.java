@@ -20,7 +20,7 @@ final class StreamCursor {
     private final SpanSet missingSpans = new SpanSet();
 
     private long boundary;
-    private long sentBoundary = Timestamps.BEGINNING;
+    private long latestRowTime = Timestamps.BEGINNING;
 
     StreamCursor(StreamDescription stream, ResumePoint resumePoint, boolean skipsPresentSpans) {
         this.stream = stream;
@@ -32,9 +32,9 @@ final class StreamCursor {
         }
     }
 
-    /** Returns the end of the last span that {@link #takeSpans} has returned. */
-    long getSentBoundary() {
-        return sentBoundary;
+    /** Returns the time of the latest announced row. */
+    long getLatestRowTime() {
+        return latestRowTime;
     }
 
     List<Span> listMissingSpans() {
@@ -43,6 +43,7 @@ final class StreamCursor {
 
     void announceRow(long time) {
         boundary = Math.min(boundary, time);
+        latestRowTime = Math.max(latestRowTime, time);
     }
 
     /** Returns the spans that take the stream to {@code to}, for input that covers {@code [inputStart, inputEnd)}. */
@@ -50,9 +51,7 @@ final class StreamCursor {
         if (!missingSpans.isEmpty() && inputStart < to) {
             rewindToMissingSpan(inputStart);
         }
-        missingSpans
-                .intersect(inputEnd, resumePoint.sentEnd())
-                .forEach(span -> excludedSpans.add(span.from(), span.to()));
+        missingSpans.intersect(inputEnd, Timestamps.END).forEach(span -> excludedSpans.add(span.from(), span.to()));
         List<Span> spans = new ArrayList<>();
         for (Span span : missingSpans.intersect(Timestamps.BEGINNING, Math.min(boundary, to))) {
             spans.addAll(resumePoint.emptySpans().intersect(span.from(), span.to()));
@@ -61,16 +60,14 @@ final class StreamCursor {
         boundary = Math.max(boundary, to);
         for (Span span : spans) {
             missingSpans.remove(span.from(), span.to());
-            sentBoundary = Math.max(sentBoundary, span.to());
         }
         return spans;
     }
 
-    /** Input that begins inside a hole continues the last span that was sent, so the gap after that is empty. */
     private void rewindToMissingSpan(long inputStart) {
         missingSpans.toList().stream()
                 .filter(span -> span.to() > inputStart)
                 .findFirst()
-                .ifPresent(span -> announceRow(Math.max(span.from(), Math.min(inputStart, resumePoint.sentEnd()))));
+                .ifPresent(span -> boundary = Math.min(boundary, Math.max(span.from(), inputStart)));
     }
 }

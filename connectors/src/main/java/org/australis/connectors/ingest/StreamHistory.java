@@ -6,9 +6,9 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 
 /**
- * What a cluster has acknowledged of one stream.
+ * What the runs of this machine have sent to one stream.
  *
- * @param boundary the end of the last acknowledged segment
+ * @param boundary the end of the last segment that was acknowledged, or sent without a spool
  * @param emptySpans the latest gaps before the first row of a run. No input covers them, so a later run could not
  *     otherwise fill them.
  */

@@ -1,19 +1,15 @@
 package org.australis.connectors.ingest;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.australis.client.Source;
+import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.RowSorter;
 import org.australis.core.batch.Batch;
-import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
-import org.australis.protocol.admin.AdminMethods.StreamDescription;
-import org.jspecify.annotations.Nullable;
 
 /** Moves rows from a feed through a sorter to a source. It sets a boundary at most every 50 ms, unless it is behind. */
 final class StreamPump {
@@ -26,13 +22,14 @@ final class StreamPump {
     private final Source source;
     private final IngestProgress progress;
     private final SpoolRecovery recovery;
-    private final @Nullable RunDirectory directory;
-    private final AbandonedRowFile abandonedRows;
-    private final List<String> unlistedStreams = new ArrayList<>();
-    private final RepeatedRowFilter repeatedRowFilter = new RepeatedRowFilter();
+    private final boolean hasSpool;
     private final AcknowledgedBoundary acknowledged;
+    private final RowIntake intake;
     private final SegmentCutter cutter;
-    private final RowSorter sorter = new RowSorter(RowSorter.MAX_BYTES);
+    private final RowSorter sorter;
+    /** The boundary up to which the rows that are sent without a spool are stored as an intent. */
+    private long intendedBoundary = Timestamps.BEGINNING;
+
     private long sentBoundary = Timestamps.BEGINNING;
     private long paceStartTime = Timestamps.BEGINNING;
     private long paceStartNanos;
@@ -44,33 +41,19 @@ final class StreamPump {
             Source source,
             IngestProgress progress,
             SpoolRecovery recovery,
-            @Nullable RunDirectory directory,
-            AbandonedRowFile abandonedRows,
+            RowIntake intake,
             AcknowledgedBoundary acknowledged) {
         this.acknowledged = acknowledged;
-        this.abandonedRows = abandonedRows;
+        this.intake = intake;
         this.recovery = recovery;
-        this.directory = directory;
+
         this.target = target;
         this.options = options;
         this.source = source;
         this.progress = progress;
-        cutter = new SegmentCutter(target.getTable(), options.skipsCommittedSpans());
-    }
-
-    void addStream(StreamDescription stream) throws InterruptedException {
-        ResumePoint point = recovery.resumeStream(stream);
-        cutter.addStream(stream, point);
-        Batch heldRows = recovery.takeHeldRows(stream.name());
-        Batch newRows = heldRows.slice(point.boundary(), Timestamps.END);
-        sorter.addRows(newRows);
-        repeatedRowFilter.addRecoveredRows(newRows);
-        for (Span span : point.abandonedSpans().toList()) {
-            Batch rows = heldRows.slice(span.from(), span.to());
-            abandonedRows.appendRows(rows);
-            repeatedRowFilter.addRecoveredRows(rows);
-        }
-        unlistedStreams.add(stream.name());
+        hasSpool = options.writesSpool();
+        cutter = intake.cutter;
+        sorter = intake.sorter;
     }
 
     int getStreamCount() {
@@ -93,94 +76,54 @@ final class StreamPump {
             } else if (feed.hasEnded() || completeTime > pacedTime) {
                 TimeUnit.NANOSECONDS.sleep(timeoutNanos);
             } else {
-                addRows(feed.pollRows(timeoutNanos, rejections::addRejection));
+                readRows(feed, timeoutNanos, rejections);
             }
         }
         if (getStreamCount() == 0 && options.isUnbounded()) {
-            for (StreamDescription stream : target.selectStreams(recovery.openLatestSpool())) {
-                addStream(stream);
-            }
+            intake.addStreams(target.selectStreams(recovery.lockLatestStreams()));
             // No segment has been cut, so the recovered rows may precede the boundary.
             sentBoundary = Timestamps.BEGINNING;
             sendRowsBefore(findCompleteTime(feed));
         }
         if (options.finalBoundary() > sentBoundary) {
-            sendSegments(Batch.EMPTY, options.finalBoundary());
+            sendSegments(Batch.EMPTY, options.finalBoundary(), options.finalBoundary());
         }
         progress.waitForAcknowledgements();
         acknowledged.storeBoundary();
         feed.recordAcknowledgement(acknowledged.getStoredBoundary());
         feed.finishInput();
         recovery.reportMissingSpans(cutter.listCursors());
-        recovery.deleteFinishedSpools(source, Timestamps.END, cutter);
+        recovery.deleteFinishedSpools(source, Timestamps.END);
     }
 
-    /** A feed releases only input whose boundary is stored. While a run has a spool, that stores the boundary. */
+    /** The valid rows that were read together with a fatal one are spooled too, since the producer may not repeat them. */
+    private void readRows(RowFeed feed, long timeoutNanos, RejectionLog log) throws InterruptedException {
+        List<Rejection> rejections = new ArrayList<>();
+        Batch rows = feed.pollRows(timeoutNanos, rejections::add);
+        if (rejections.isEmpty() || log.skipsRows() || hasSpool) {
+            intake.addRows(rows);
+        }
+        rejections.forEach(log::addRejection);
+    }
+
+    /** A feed releases only input whose boundary is stored.  */
     private void recordAcknowledgements(RowFeed feed) {
         acknowledged.advanceBoundary();
-        if (directory == null && System.nanoTime() - storeDeadlineNanos >= 0) {
+        if (System.nanoTime() - storeDeadlineNanos >= 0) {
             acknowledged.storeBoundary();
             storeDeadlineNanos = System.nanoTime() + STORE_INTERVAL_NANOS;
         }
         feed.recordAcknowledgement(acknowledged.getStoredBoundary());
     }
 
-    /** Once the feed has ended, this includes the recovered rows, which may lie after a span that the input lacks. */
+    /** Once the feed has ended, this includes the skipped rows, and the recovered ones, which may lie after the input. */
     private long findCompleteTime(RowFeed feed) {
         if (!feed.hasEnded()) {
             return feed.getBoundary();
         }
         cutter.endInput(Math.max(feed.getBoundary(), options.finalBoundary()));
-        return Math.max(feed.getBoundary(), sorter.getRowsEnd());
-    }
-
-    private StreamCursor getCursor(Batch rows, int row) throws InterruptedException {
-        StreamCursor cursor = cutter.findCursor(rows, row);
-        if (cursor != null) {
-            return cursor;
-        }
-        addStream(target.getStream(cutter.readStreamValue(rows, row)));
-        return Objects.requireNonNull(cutter.findCursor(rows, row));
-    }
-
-    /** Returns the rows that are in no present span. Of the others, those of abandoned spans go to their file. */
-    private Batch skipPresentRows(Batch rows) throws InterruptedException {
-        IntArrayList newIndexes = new IntArrayList();
-        IntArrayList abandonedIndexes = new IntArrayList();
-        for (int row = 0; row < rows.rowCount(); row++) {
-            ResumePoint point = getCursor(rows, row).resumePoint;
-            if (point.isAbandoned(rows.times()[row])) {
-                abandonedIndexes.add(row);
-            } else if (!point.isPresent(rows.times()[row])) {
-                newIndexes.add(row);
-            }
-        }
-        abandonedRows.appendRows(
-                repeatedRowFilter.removeRepeatedRows(SegmentCutter.selectRows(rows, abandonedIndexes)));
-        progress.addSkippedRows(rows.rowCount() - newIndexes.size() - abandonedIndexes.size());
-        return SegmentCutter.selectRows(rows, newIndexes);
-    }
-
-    private void addRows(Batch readRows) throws InterruptedException {
-        cutter.recordInput(readRows);
-        Batch rows = options.skipsCommittedSpans() ? skipPresentRows(readRows) : readRows;
-        for (int row = 0; row < rows.rowCount(); row++) {
-            getCursor(rows, row).announceRow(rows.times()[row]);
-        }
-        Batch newRows = repeatedRowFilter.removeRepeatedRows(rows);
-        if (!newRows.isEmpty()) {
-            listNewStreams();
-            source.holdRows(newRows);
-            sorter.addRows(newRows);
-        }
-        progress.addReadRows(readRows.rowCount());
-    }
-
-    private void listNewStreams() {
-        if (directory != null && !unlistedStreams.isEmpty()) {
-            directory.addStreams(unlistedStreams);
-        }
-        unlistedStreams.clear();
+        intake.recoverHeldRows(Timestamps.END);
+        return Math.max(feed.getBoundary(), Math.max(sorter.getRowsEnd(), cutter.getInputRowsEnd()));
     }
 
     /**
@@ -203,32 +146,58 @@ final class StreamPump {
 
     private void sendRowsBefore(long boundary) throws InterruptedException {
         progress.requireNoFailure();
+        intake.recoverHeldRows(boundary);
         while (sentBoundary < boundary) {
             RowSorter.Release release = sorter.releaseRows(boundary, SEGMENT_BYTES);
-            sendSegments(release.rows(), release.to());
+            sendSegments(release.rows(), release.to(), boundary);
         }
         source.releaseHeldRows(sorter.getNextTime());
-        recovery.deleteFinishedSpools(source, sorter.getNextTime(), cutter);
+        recovery.deleteFinishedSpools(source, sorter.getNextTime());
     }
 
-    /** Nothing new is committed for a stream until the cluster has confirmed that the repeated input is identical. */
-    private void sendSegments(Batch rows, long to) throws InterruptedException {
-        listNewStreams();
+    /**
+     * Sends one step on the way to {@code boundary}. Nothing new is sent to a stream until its primary has confirmed that the
+     * repeated input is identical. That needs no commit, so live input continues during a split.
+     */
+    private void sendSegments(Batch rows, long to, long boundary) {
+        intake.listNewStreams();
         List<CompletableFuture<Void>> acknowledgements = new ArrayList<>();
         List<SegmentCutter.Segment> segments = cutter.cutSegments(rows, to);
+        storeIntents(segments, rows, boundary);
         for (SegmentCutter.Segment segment : segments) {
             if (segment.endsResend()) {
-                progress.waitForAcknowledgements();
+                source.waitForAdmissions();
             }
             progress.requireNoFailure();
             CompletableFuture<Void> acknowledgement =
                     source.send(segment.streams(), segment.from(), segment.to(), segment.rows());
             acknowledgements.add(progress.addSegment(segment.rows().rowCount(), to, acknowledgement));
             if (segment.endsResend()) {
-                progress.waitForAcknowledgements();
+                source.waitForAdmissions();
+                progress.requireNoFailure();
             }
         }
         acknowledged.addSegments(to, segments, cutter.getInputStart(), acknowledgements);
         sentBoundary = to;
+    }
+
+    /**
+     * Without a spool, only the boundary file tells a later run that a span has rows. It must not pass unacknowledged
+     * recovered rows, which that run would then omit.
+     */
+    private void storeIntents(List<SegmentCutter.Segment> segments, Batch rows, long boundary) {
+        if (hasSpool || acknowledged.getStoredBoundary() < intake.getRecoveredRowsEnd()) {
+            return;
+        }
+        acknowledged.addIntents(segments, cutter.getInputStart());
+        if (!rows.isEmpty() && boundary > intendedBoundary) {
+            intendedBoundary = boundary;
+            acknowledged.storeIntents(
+                    cutter.listCursors().stream()
+                            .filter(cursor -> cursor.getLatestRowTime() >= sentBoundary)
+                            .map(cursor -> cursor.stream.name())
+                            .toList(),
+                    boundary);
+        }
     }
 }

@@ -4,37 +4,50 @@ import java.io.FileInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Objects;
 import org.australis.core.AustralisException;
-import org.jspecify.annotations.Nullable;
 
 /** Reads a file that another process appends to. It fails if the file is truncated or replaced. */
 final class GrowingFileStream extends FilterInputStream {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+    private static final int MAX_TAIL_BYTES = 4096;
 
     private final Path path;
-    private final @Nullable Object fileKey;
+    private final BasicFileAttributes initialAttributes;
+    private final FileChannel channel;
     private long position;
+    /** The last bytes that were read. A file that is rewritten to at least its former size differs only in content. */
+    private byte[] tail = {};
 
     GrowingFileStream(Path path) throws IOException {
         super(new FileInputStream(path.toFile()));
         this.path = path;
-        fileKey = Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+        channel = ((FileInputStream) in).getChannel();
+        initialAttributes = Files.readAttributes(path, BasicFileAttributes.class);
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-        int count;
-        while ((count = in.read(buffer, offset, length)) < 0) {
-            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-            if (!Objects.equals(attributes.fileKey(), fileKey)
-                    || (attributes.isRegularFile() && attributes.size() < position)) {
+        while (true) {
+            // The check precedes the read, so that the old file is read to its end.
+            boolean isReplaced = isReplaced();
+            int count = in.read(buffer, offset, length);
+            if ((count < 0 && isReplaced) || isTruncated()) {
                 throw AustralisException.invalid(path + " was truncated or replaced after " + position
-                        + " bytes; run the command again to continue with its new content");
+                        + " bytes. If a copy of its old content is longer, ingest that copy first. Then run the command"
+                        + " again to continue with the new content");
+            }
+            if (count >= 0) {
+                appendTail(buffer, offset, count);
+                return count;
             }
             try {
                 Thread.sleep(POLL_INTERVAL);
@@ -42,7 +55,39 @@ final class GrowingFileStream extends FilterInputStream {
                 throw new InterruptedIOException("interrupted while following " + path);
             }
         }
+    }
+
+    /** After a rotation, the writer appends to the old file until it reopens the path, so an empty successor does not count. */
+    private boolean isReplaced() throws IOException {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            return !Objects.equals(attributes.fileKey(), initialAttributes.fileKey())
+                    && (attributes.size() > 0 || !attributes.isRegularFile());
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    private boolean isTruncated() throws IOException {
+        if (!initialAttributes.isRegularFile()) {
+            return false;
+        }
+        ByteBuffer currentTail = ByteBuffer.allocate(tail.length);
+        while (currentTail.hasRemaining()) {
+            if (channel.read(currentTail, position - currentTail.remaining()) < 0) {
+                return true;
+            }
+        }
+        return !Arrays.equals(currentTail.array(), tail);
+    }
+
+    private void appendTail(byte[] buffer, int offset, int count) {
+        int newByteCount = Math.min(count, MAX_TAIL_BYTES);
+        int oldByteCount = Math.min(tail.length, MAX_TAIL_BYTES - newByteCount);
+        tail = ByteBuffer.allocate(oldByteCount + newByteCount)
+                .put(tail, tail.length - oldByteCount, oldByteCount)
+                .put(buffer, offset + count - newByteCount, newByteCount)
+                .array();
         position += count;
-        return count;
     }
 }

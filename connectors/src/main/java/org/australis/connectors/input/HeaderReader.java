@@ -20,10 +20,11 @@ final class HeaderReader {
 
     private final Input input;
     private final TableDefinition table;
-    private final InputLayout layout;
+
     private final Consumer<Rejection> rejections;
     private final List<Delimiter> delimiters;
     private final List<TextRecord> titleLines = new ArrayList<>();
+    private InputLayout layout;
     private @Nullable Candidate closestCandidate;
     private @Nullable DelimitedFormat commentedHeader;
 
@@ -65,6 +66,9 @@ final class HeaderReader {
                     && titleLines.stream().noneMatch(HeaderReader::mayBeJson)) {
                 TextRecord object = lines.readIndentedObjectsFrom(line);
                 lines.unreadLine(object);
+                if (ConvertedRows.isConverted(input, object.text())) {
+                    layout = ConvertedRows.createLayout(table, layout, object.text());
+                }
                 return new JsonLinesFormat(table, layout, object.text());
             }
             if (!layout.fieldNames().isEmpty()) {
@@ -94,6 +98,11 @@ final class HeaderReader {
             throw createMissingHeaderError();
         }
         return commentedHeader;
+    }
+
+    /** Returns the layout of the records, once {@link #readFormat} has returned. */
+    InputLayout getLayout() {
+        return layout;
     }
 
     /** Returns whether the header that {@link #readFormat} read {@code format} from is a comment. */

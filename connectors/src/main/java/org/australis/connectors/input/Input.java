@@ -14,8 +14,13 @@ import org.australis.core.AustralisException;
  *
  * @param name how error messages refer to it
  * @param filename the value of {@code filename} in a {@code set} expression
+ * @param isPipe whether the end of the input may be the crash of its producer
  */
-public record Input(String name, String filename, Content content) {
+public record Input(String name, String filename, Content content, boolean isPipe) {
+    public Input(String name, String filename, Content content) {
+        this(name, filename, content, false);
+    }
+
     /** Reads an input to its end, and submits its chunks to the context. */
     public interface Content {
         void readChunks(Input input, InputContext context) throws IOException;
@@ -43,7 +48,12 @@ public record Input(String name, String filename, Content content) {
 
     /** Returns the input under the name of one of its parts, such as a connection. */
     public Input withName(String partName) {
-        return new Input(partName, filename, content);
+        return new Input(partName, filename, content, isPipe);
+    }
+
+    /** Returns an input that fails if it ends within a record. */
+    public Input toPipe() {
+        return new Input(name, filename, content, true);
     }
 
     private static Input fromPath(Path path, Content content) {

@@ -190,7 +190,7 @@ final class JsonLinesFormat implements RecordFormat {
     }
 
     /** A malformed record yields the keys before the error. It is rejected when it is converted. */
-    private List<String> listKeys(String text) {
+    List<String> listKeys(String text) {
         List<String> keys = new ArrayList<>();
         try {
             readObject(text, (key, _) -> keys.add(key));

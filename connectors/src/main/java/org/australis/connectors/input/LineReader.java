@@ -108,8 +108,23 @@ final class LineReader {
         }
         TextRecord line = decodeLine(++lineCount, buffer, start, length);
         start += length;
+        if (start == end
+                && input.isPipe()
+                && !isCompleteWithoutTerminator(line.text().strip())) {
+            throw input.createError(
+                    lineCount,
+                    "the last line has no line terminator, so it may be incomplete and is not read."
+                            + " Repeat or continue the input, and end each line with a newline");
+        }
         afterCarriageReturn = start < end && buffer[start++] == '\r';
         return line;
+    }
+
+    /** An object ends with its closing brace. That of an indented one is checked by {@link #readIndentedObject}. */
+    private boolean isCompleteWithoutTerminator(String text) {
+        return text.isEmpty()
+                || isInsideObject
+                || (text.startsWith("{") && text.endsWith("}") && JsonLinesFormat.computeDepthChange(text) == 0);
     }
 
     /**

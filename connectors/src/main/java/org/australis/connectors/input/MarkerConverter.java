@@ -62,6 +62,7 @@ final class MarkerConverter {
         Matcher argument = ARGUMENT.matcher(line.text());
         try {
             return RowChunk.createMarker(
+                    line,
                     argument.find(prefix.length()) ? computeBoundary(argument.group()) : RowChunk.AFTER_LATEST_ROW);
         } catch (AustralisException exception) {
             String cause = "the marker has no valid time: " + exception.getMessage()

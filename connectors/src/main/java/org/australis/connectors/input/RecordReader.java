@@ -68,6 +68,7 @@ final class RecordReader {
         if (format == null) {
             return;
         }
+        rules = new ConversionRules(rules.table(), header.getLayout(), rules.streams(), rules.expressions());
         converter = new RecordConverter(input, rules, format);
         RowChunk titles = converter.convertRecords(header.getTitleLines());
         if (!titles.getRows().isEmpty()) {

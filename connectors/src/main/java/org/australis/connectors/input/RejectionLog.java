@@ -38,6 +38,10 @@ public final class RejectionLog implements Closeable {
         file = path == null ? OutputStream.nullOutputStream() : Files.newOutputStream(path, openOptions);
     }
 
+    public boolean skipsRows() {
+        return policy == ErrorPolicy.SKIP;
+    }
+
     /** Throws INVALID under {@link ErrorPolicy#FAIL}. The file is unbuffered, so a killed process leaves it complete. */
     public void addRejection(Rejection rejection) {
         try {

@@ -1,14 +1,16 @@
 package org.australis.connectors.input;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.LongFunction;
-import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** The result of converting consecutive records of one input, or one end-of-block marker. */
 public final class RowChunk {
@@ -40,8 +42,8 @@ public final class RowChunk {
         this.rejections = rejections;
     }
 
-    static RowChunk createMarker(long boundary) {
-        return new RowChunk("", Batch.EMPTY, List.of(), List.of(), OptionalLong.of(boundary));
+    static RowChunk createMarker(TextRecord line, long boundary) {
+        return new RowChunk("marker", Batch.EMPTY, List.of(line), List.of(), OptionalLong.of(boundary));
     }
 
     public static RowChunk createRejected(Rejection rejection) {
@@ -63,22 +65,27 @@ public final class RowChunk {
         return rejections;
     }
 
-    /** Returns the chunk with its rows at or after {@code time} turned into rejections. */
-    public RowChunk rejectRowsFrom(long time, String column, LongFunction<String> describeCause) {
-        int[] keptRows = IntStream.range(0, rows.rowCount())
-                .filter(row -> rows.times()[row] < time)
-                .toArray();
-        if (keptRows.length == rows.rowCount()) {
+    /** Returns the chunk without the rows for whose index {@code findCause} is not null. They become rejections. */
+    public RowChunk rejectRows(String column, IntFunction<@Nullable String> findCause) {
+        IntArrayList keptIndexes = new IntArrayList(rows.rowCount());
+        List<Rejection> newRejections = new ArrayList<>();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            String cause = findCause.apply(row);
+            if (cause == null) {
+                keptIndexes.add(row);
+            } else {
+                newRejections.add(createRejection(row, column, cause));
+            }
+        }
+        if (newRejections.isEmpty()) {
             return this;
         }
-        Stream<Rejection> newRejections = IntStream.range(0, rows.rowCount())
-                .filter(row -> rows.times()[row] >= time)
-                .mapToObj(row -> createRejection(row, column, describeCause.apply(rows.times()[row])));
+        int[] keptRows = keptIndexes.toIntArray();
         return new RowChunk(
                 inputName,
                 rows.gather(keptRows, keptRows.length),
                 Arrays.stream(keptRows).mapToObj(rowRecords::get).toList(),
-                Stream.concat(rejections.stream(), newRejections)
+                Stream.concat(rejections.stream(), newRejections.stream())
                         .sorted(Comparator.comparingLong(Rejection::line))
                         .toList());
     }
@@ -87,8 +94,8 @@ public final class RowChunk {
         return rowRecords.get(row).lineNumber();
     }
 
-    /** Describes why one of the rows is rejected after all. */
-    public Rejection createRejection(int row, String column, String cause) {
+    /** Describes why one of the rows is rejected after all. A marker is row 0. */
+    public Rejection createRejection(int row, @Nullable String column, String cause) {
         TextRecord source = rowRecords.get(row);
         return new Rejection(inputName, source.lineNumber(), column, cause, source.text());
     }

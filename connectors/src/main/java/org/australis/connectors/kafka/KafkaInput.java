@@ -1,12 +1,11 @@
 package org.australis.connectors.kafka;
 
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.australis.connectors.ingest.BoundaryOptions;
+import org.australis.connectors.ingest.ChunkFilter;
 import org.australis.connectors.ingest.RowFeed;
 import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.MessageConverter;
-import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.schema.TableDefinition;
 
@@ -26,10 +25,10 @@ public record KafkaInput(
         implements RowFeed.Factory {
     @Override
     public RowFeed openFeed(
-            TableDefinition table, InputLayout layout, StreamAssigner streams, UnaryOperator<RowChunk> skewFilter) {
+            TableDefinition table, InputLayout layout, StreamAssigner streams, ChunkFilter chunkFilter) {
         return new KafkaFeed(
                 this,
                 MessageConverter.createFactory(topic, table, layout, streams),
-                () -> boundaries.createFilter(table, layout, skewFilter));
+                () -> boundaries.createFilter(table, layout, chunkFilter));
     }
 }

@@ -1,0 +1,182 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** No error or second run loses a spooled row or sends it twice. Streams 1 and 2 have the sites 11 and 12. */
+@Timeout(60)
+class SpooledRowsTest extends SingleNodeFixture {
+    @Test
+    void aSecondRunWaitsForTheRunThatHasItsStream() throws Exception {
+        createTable("overtaken", 1);
+        try (CommandProcess first = startFollowing("overtaken", writeFile("1,1,10", "3,1,30"));
+                CommandProcess second = startCommand("ingest", "overtaken", writeFile("5,1,50"), "--close")) {
+            second.waitForOutput("waiting until it ends|acknowledged 1 rows");
+            killProcess(first);
+            assertThat(second.waitForExit()).isZero();
+        }
+        assertThat(readRecord("overtaken")).isEqualTo("1,11,10 1,11,30 1,11,50");
+    }
+
+    @Test
+    void overlappingAgentsSpoolEachRowOnce() throws Exception {
+        createTable("overlapped", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess _ = startFollowing("overlapped", file);
+                CommandProcess second = startCommand("ingest", "overlapped", file, "--follow")) {
+            second.waitForOutput("(?s)waiting until it ends|rows read 2");
+        }
+        assertThat(closeAndReadRecord("overlapped")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    @Test
+    void aRunFindsTheSpoolOfAnotherSpoolDirectory() throws Exception {
+        createTable("moved", 1);
+        startFollowing("moved", writeFile("1,1,10", "3,1,30"), "--spool=" + directory.resolve("custom"))
+                .close();
+        runCommand("ingest", "moved", writeFile("5,1,50"), "--no-spool", "--close")
+                .assertSuccess();
+        assertThat(readRecord("moved")).isEqualTo("1,11,10 1,11,30 1,11,50");
+    }
+
+    @Test
+    void aRotationKeepsTheSpooledRowsAndTheEndOfTheOldFile() throws Exception {
+        createTable("rotated", 1);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startFollowing("rotated", file)) {
+            appendText(Files.move(file, directory.resolve("rotated.1")), formatTime(4) + ",1,40\n");
+            Files.writeString(file, formatRows("5,1,50"));
+            assertThat(agent.waitForExit()).isOne();
+        }
+        runCommand("ingest", "rotated", file, "--close").assertSuccess();
+        assertThat(readRecord("rotated")).isEqualTo("1,11,10 1,11,30 1,11,40 1,11,50");
+    }
+
+    @Test
+    void aProducerThatContinuesAfterABadRowLosesNoOtherRow() {
+        createTable("continued", 1);
+        runWithInput(formatRows("1,1,10", "2,1,x"), "ingest", "continued").assertFailure("line 3");
+        assertThat(closeAndReadRecord("continued", "3,1,30")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    @Test
+    void correctedInputReplacesTheUnsentRowsOfTheFailedRun() {
+        createTable("corrected", 1);
+        runWithInput(formatRows("9,1,10", "2,1,20"), "ingest", "corrected").assertFailure("the row is late");
+        assertThat(closeAndReadRecord("corrected", "1,1,10", "2,1,20")).isEqualTo("1,11,10 1,11,20");
+        assertThat(directory.resolve("spool/corrected.rejected.jsonl"))
+                .content()
+                .hasLineCount(1)
+                .contains("00:00:09");
+    }
+
+    @Test
+    void theRowsOfARefusedSegmentAreStoredAndItsInputAddsNothing() throws Exception {
+        createTable("refused", 1);
+        runCommand("ingest", "refused", writeFile("1,1,10")).assertSuccess();
+        try (CommandProcess agent =
+                startCommand("ingest", "refused", writeFile("1,1,11", "2,1,20", "5,1,50"), "--follow")) {
+            assertThat(agent.waitForExit()).isOne();
+        }
+        assertThat(closeAndReadRecord("refused", "7,1,70")).isEqualTo("1,11,10 1,11,70");
+        assertThat(directory.resolve("spool/refused.rejected.jsonl"))
+                .content()
+                .contains("\"n\":11", "\"n\":20", "\"n\":50");
+    }
+
+    @Test
+    void aTruncatedLastLineOfAPipeIsNotSent() {
+        createTable("truncated", 1);
+        runWithInput(formatRows("1,1,10", "2,1,2").strip(), "ingest", "truncated", "--on-error=skip")
+                .assertFailure("line 3", "no line terminator");
+        runWithInput(formatRows("1,1,10", "2,1,20"), "ingest", "truncated").assertSuccess();
+        runWithInput("{\"ts\":\"" + formatTime(3) + "\",\"n\":30}", "ingest", "truncated", "--close")
+                .assertSuccess();
+        assertThat(readRecord("truncated")).isEqualTo("1,11,10 1,11,20 1,11,30");
+    }
+
+    @Test
+    void aRowBehindTheBoundaryOfAnEarlierRunIsLateOnASocket() throws Exception {
+        createTable("listening", 1);
+        startFollowing("listening", writeFile("1,1,10", "3,1,30")).close();
+        try (CommandProcess agent = startCommand("ingest", "listening", "--listen=0", "--on-error=skip");
+                Socket socket = new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
+                                .group(1)))) {
+            socket.getOutputStream().write(formatRows("1,1,11", "4,1,40").getBytes(StandardCharsets.UTF_8));
+            agent.waitForOutput("the row is late.*which an earlier run has set");
+            readRecordUntil("listening", 3);
+        }
+        assertThat(closeAndReadRecord("listening")).isEqualTo("1,11,10 1,11,30 1,11,40");
+    }
+
+    @Test
+    void aRowBehindTheBoundaryOfAnEarlierRunIsLateInContinuedInput() throws Exception {
+        createTable("piped", 1);
+        startFollowing("piped", writeFile("1,1,10", "3,1,30")).close();
+        runWithInput(formatRows("2,1,20", "1,1,11"), "ingest", "piped", "--on-error=skip", "--close")
+                .assertSuccess();
+        assertThat(readRecord("piped")).isEqualTo("1,11,10 1,11,20 1,11,30");
+    }
+
+    @Test
+    void aRowThatTheClockHasRejectedIsRejectedAgain() throws Exception {
+        createTable("lagging", 1);
+        Path file = writeFile("1,1,10");
+        try (CommandProcess agent = startFollowing("lagging", file, "--max-lag=100ms")) {
+            appendText(file, formatTime(3) + ",1,30\n");
+            assertThat(agent.waitForExit()).isOne();
+        }
+        try (CommandProcess agent =
+                startCommand("ingest", "lagging", file, "--follow", "--max-lag=100ms", "--on-error=skip")) {
+            agent.waitForOutput("line 3.*an earlier run has rejected the record");
+            agent.waitForOutput("rows read 1, sent 1, acknowledged 1");
+        }
+    }
+
+    @Test
+    void agentsOfSingleStreamsShareTheSpoolOfTheirPredecessor() throws Exception {
+        createTable("divided", 1, 2);
+        startFollowing("divided", writeFile("1,1,10", "3,1,30", "3,2,31"), "--all-streams")
+                .close();
+        try (CommandProcess agent = startCommand("ingest", "divided", writeFile("9,1,90"), "--follow")) {
+            agent.waitForOutput("recovered");
+            runCommand("ingest", "divided", writeFile("5,2,50"), "--close").assertSuccess();
+            assertThat(readRecordUntil("divided", 8)).isEqualTo("1,11,10 1,11,30 2,12,31 2,12,50");
+        }
+    }
+
+    /** Returns an agent that has committed the span before second 2. */
+    private static CommandProcess startFollowing(String table, Path file, String... options) throws IOException {
+        CommandProcess agent = startCommand(
+                Stream.concat(Stream.of("ingest", table, file.toString(), "--follow"), Arrays.stream(options))
+                        .toArray());
+        try {
+            readRecordUntil(table, 2);
+        } catch (AssertionError error) {
+            agent.close();
+            throw error;
+        }
+        return agent;
+    }
+
+    private static void killProcess(CommandProcess process) {
+        process.close();
+    }
+
+    private static String closeAndReadRecord(String table, String... rows) {
+        runWithInput(formatRows(rows), "ingest", table, "--close").assertSuccess();
+        return readRecord(table);
+    }
+}
