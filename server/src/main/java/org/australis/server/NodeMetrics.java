@@ -160,12 +160,13 @@ final class NodeMetrics {
         return gauge.build();
     }
 
-    /** Runs on the event loop. */
+    /** Omits the replicas that have stopped as intended, after a drop or a replacement. Runs on the event loop. */
     private List<Replica> listReplicas() {
         Map<Long, String> queryNames = node.getCatalog().getSnapshot().list(QueryEntry.KIND).stream()
+                .filter(query -> !query.dropped())
                 .collect(Collectors.toMap(QueryEntry::id, QueryEntry::name));
         return node.listFragmentStatuses().stream()
-                .filter(status -> queryNames.containsKey(status.queryId()))
+                .filter(status -> queryNames.containsKey(status.queryId()) && !status.finished())
                 .map(status -> new Replica(
                         Labels.of(
                                 "query", queryNames.get(status.queryId()),
