@@ -299,6 +299,12 @@ public final class QuerySubscription {
         }
         if (failure != null) {
             fail(new AustralisException(AustralisException.Code.CONFLICT, failure));
+        } else if (retainedFrom > frontier && current.isNextSpanLost()) {
+            fail(new AustralisException(
+                    AustralisException.Code.NOT_FOUND,
+                    "the record of query " + queryName
+                            + " has a gap, because every replica's copy is damaged; it is retained from "
+                            + Timestamps.format(retainedFrom)));
         } else if (retainedFrom > frontier && from == Timestamps.BEGINNING && !hasDeliveredStable) {
             openFeed(description, retainedFrom);
         } else if (retainedFrom > frontier) {

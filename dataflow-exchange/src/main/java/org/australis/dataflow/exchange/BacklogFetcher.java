@@ -198,8 +198,11 @@ final class BacklogFetcher implements SessionHandler {
             }
             case FeedMessage.FetchDone _ -> finishFetch();
             case FeedMessage.Trimmed trimmed -> abandonFetch(trimmed.retainedFrom(), trimmed.isFinal());
-            case FeedMessage.Damaged damaged ->
-                abandonFetch(damaged.isLost() ? damaged.end() : Timestamps.BEGINNING, true);
+            case FeedMessage.Damaged damaged -> {
+                long lostEnd = damaged.isLost() ? damaged.end() : Timestamps.BEGINNING;
+                Objects.requireNonNull(source).recordLoss(lostEnd);
+                abandonFetch(lostEnd, true);
+            }
             case FeedMessage unexpected ->
                 throw reader.createError("unexpected " + unexpected + " on a backlog session");
         }

@@ -176,6 +176,11 @@ public final class FeedReceiver {
                 .orElse(Timestamps.BEGINNING);
     }
 
+    /** Returns whether a replica has reported that what follows the stable frontier is damaged beyond repair. */
+    public boolean isNextSpanLost() {
+        return selector.getUpstreams().stream().anyMatch(upstream -> upstream.getLostEnd() > feed.getStableFrontier());
+    }
+
     /** Returns whether every replica has refused a fetch, because it has trimmed what follows the stable frontier. */
     public boolean isTrimmedEverywhere() {
         return !selector.getUpstreams().isEmpty()

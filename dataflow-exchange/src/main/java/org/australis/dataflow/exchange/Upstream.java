@@ -41,6 +41,7 @@ final class Upstream implements SessionHandler {
     private long liveFrontier = Timestamps.BEGINNING;
     private long retainedFrom = Timestamps.BEGINNING;
     private boolean isRefusalFinal;
+    private long lostEnd = Timestamps.BEGINNING;
     private long nextFetchNanos;
 
     private int absentWeight;
@@ -173,6 +174,15 @@ final class Upstream implements SessionHandler {
         isRefusalFinal = isFinal;
         retainedFrom = newRetainedFrom;
         nextFetchNanos = endpoint.monotonicNanos() + FETCH_RETRY_NANOS;
+    }
+
+    /** Notes a refusal of the span before {@code end} that is due to damage at every replica, and not to retention. */
+    void recordLoss(long end) {
+        lostEnd = end;
+    }
+
+    long getLostEnd() {
+        return lostEnd;
     }
 
     void send(FeedRequest request) {
