@@ -22,6 +22,10 @@ record Checkpoint(long cursor, long digest, List<Long> retainedFrom, byte[] stat
         return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toByteArray());
     }
 
+    Checkpoint withRetainedFrom(List<Long> newRetainedFrom) {
+        return new Checkpoint(cursor, digest, newRetainedFrom, state);
+    }
+
     byte[] encode() {
         WireWriter writer = new WireWriter(state.length + 32 + Long.BYTES * retainedFrom.size());
         writer.writeLong(cursor);

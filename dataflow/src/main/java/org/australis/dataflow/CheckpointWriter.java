@@ -58,8 +58,8 @@ final class CheckpointWriter {
     }
 
     /**
-     * Returns whether a checkpoint is due. If so, the caller must follow with {@link #saveCheckpoint},
-     * {@link #syncOutputs} or {@link #cancelSave}.
+     * Returns whether a checkpoint is due. If so, the caller must follow with {@link #saveCheckpoint}
+     * or {@link #cancelSave}.
      */
     boolean tryBeginSave(long stableFrontier) {
         if (isSaving || stableFrontier <= savedCursor || endpoint.monotonicNanos() < dueNanos) {
@@ -73,10 +73,17 @@ final class CheckpointWriter {
         isSaving = false;
     }
 
-    /** Makes the output durable without a checkpoint. None is due until {@link #requestCheckpoint}. */
-    void syncOutputs(Consumer<RuntimeException> failureListener) {
-        dueNanos = Long.MAX_VALUE;
-        Futures.addCallbacks(store.syncOutputs(), _ -> isSaving = false, failureListener::accept);
+    /** Returns the time up to which the output is durable. After a stop, that can be beyond the checkpoint. */
+    long getDurableEnd() {
+        return Math.max(savedCursor, store.getSavedOutputEnd());
+    }
+
+    /** Makes the output before {@code end} durable without a state. No save may be in progress. */
+    void saveOutputEnd(long end, Consumer<RuntimeException> failureListener) {
+        if (end > getDurableEnd()) {
+            isSaving = true;
+            Futures.addCallbacks(store.saveOutputEnd(end), _ -> isSaving = false, failureListener::accept);
+        }
     }
 
     /** {@code checkpointFactory} gets the time from which each output is retained. */

@@ -61,6 +61,9 @@ final class FailureRecorder {
         unrecordedFailures
                 .keySet()
                 .removeIf(id -> !assignedFragments.contains(id)
+                        || Objects.requireNonNull(queries.get(id.queryId()))
+                                .getEntry()
+                                .dropped()
                         || findRecordedFailure(Objects.requireNonNull(queries.get(id.queryId())), id) != null);
     }
 

@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.MeasuredLoad;
@@ -43,12 +43,13 @@ public final class FragmentHost {
     private static final long RESTART_PERIOD_NANOS = Timestamps.SECOND;
 
     private final Endpoint endpoint;
-    private final Catalog catalog;
+    private final ReplicatedCatalog catalog;
     private final StepResources resources;
     private final ScanHost scans;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
     private final IngestFloors ingestFloors;
     private final FailureRecorder failures;
+    private final FirstRunTracker firstRuns = new FirstRunTracker();
     private final LostRecordHandler lostRecordHandler;
     private final Map<Long, DeployedQuery> queries = new TreeMap<>();
     private final Set<FragmentId> assignedFragments = new LinkedHashSet<>();
@@ -60,7 +61,10 @@ public final class FragmentHost {
     private final CompletableFuture<Void> firstScan = new CompletableFuture<>();
 
     public FragmentHost(
-            Endpoint endpoint, Catalog catalog, LocalPartitions partitions, LostRecordHandler lostRecordHandler) {
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            LocalPartitions partitions,
+            LostRecordHandler lostRecordHandler) {
         this.endpoint = endpoint;
         this.lostRecordHandler = lostRecordHandler;
         this.catalog = catalog;
@@ -86,6 +90,7 @@ public final class FragmentHost {
                         _ -> CompletableFuture.completedFuture(meter.takeLoad(scans, replicas, queries)));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
+        firstRuns.synchronizeCatalog(scheduler, catalog);
         scheduler.scheduleRepeatedly(DigestExchange.PERIOD_NANOS, new DigestExchange(endpoint, replicas)::sendReports);
 
         scheduler.scheduleRepeatedly(IngestFloors.PERIOD_NANOS, () -> {
@@ -135,7 +140,7 @@ public final class FragmentHost {
         return switch (feed) {
             case FeedId.Stage stage ->
                 findReplica(new FragmentId(stage.queryId(), producer.index(), stage.partition()));
-            case FeedId.Scan scan -> query.isRunning() ? scans.findOrStart(query, scan, consumerFrontier) : null;
+            case FeedId.Scan scan -> query.holdsInput() ? scans.findOrStart(query, scan, consumerFrontier) : null;
         };
     }
 
@@ -159,19 +164,25 @@ public final class FragmentHost {
 
     private void applyCatalog(CatalogSnapshot snapshot) {
         Set<Long> queryIds = new HashSet<>();
+        // The scans of a query that resumes are closed too, since one of them may have failed.
+        Set<Long> uninterruptedIds = new HashSet<>();
         assignedFragments.clear();
         for (QueryEntry entry : snapshot.list(QueryEntry.KIND)) {
             queryIds.add(entry.id());
             DeployedQuery query =
                     queries.computeIfAbsent(entry.id(), _ -> new DeployedQuery(catalog, entry, endpoint.capacities()));
+            boolean wasRunning = query.isRunning();
             query.update(entry);
+            if (wasRunning && query.isRunning()) {
+                uninterruptedIds.add(entry.id());
+            }
             collectAssignments(query);
         }
         queries.keySet().retainAll(queryIds);
         consumerCheckpoints.retainQueries(queryIds);
-        scans.retainQueries(queryId -> queryIds.contains(queryId)
-                && Objects.requireNonNull(queries.get(queryId)).isRunning());
+        scans.retainQueries(uninterruptedIds::contains);
         failures.applyCatalog(queries, assignedFragments);
+        firstRuns.applyAssignments(assignedFragments);
         for (FragmentId id : List.copyOf(replicas.keySet())) {
             if (!assignedFragments.contains(id)) {
                 Objects.requireNonNull(replicas.remove(id)).close();
@@ -235,7 +246,8 @@ public final class FragmentHost {
                         lostRecordHandler,
                         consumerCheckpoints,
                         Objects.requireNonNull(queries.get(id.queryId())),
-                        id);
+                        id,
+                        firstRuns.recordStart(id));
                 replicas.put(id, replica);
                 if (id.stage() == 0) {
                     firstScan.complete(null);

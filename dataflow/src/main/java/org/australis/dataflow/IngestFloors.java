@@ -84,7 +84,7 @@ final class IngestFloors {
 
     private long findFloor(DeployedQuery query, PartitionId partition) {
         long floor = Timestamps.END;
-        for (int scan = 0; scan < query.getEntry().scans().size() && query.isRunning(); scan++) {
+        for (int scan = 0; scan < query.getEntry().scans().size() && query.holdsInput(); scan++) {
             if (query.getScan(scan).table().equals(partition.table())) {
                 // The catalog lists a new stream before the log has it.
                 long streamStart = query.getStreams().scans().get(scan).findStart(partition.region());

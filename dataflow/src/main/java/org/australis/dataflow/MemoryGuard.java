@@ -18,8 +18,12 @@ final class MemoryGuard {
         long totalBytes =
                 replicas.stream().mapToLong(StageReplica::estimateStateBytes).sum();
         if (totalBytes > quotaBytes) {
-            StageReplica largest =
-                    Collections.max(replicas, Comparator.comparingLong(StageReplica::estimateStateBytes));
+            // A failed query holds state only to recompute lost output, and must not make another one fail.
+            StageReplica largest = Collections.max(
+                    replicas,
+                    Comparator.comparing((StageReplica replica) ->
+                                    !replica.isQueryRunning() && replica.estimateStateBytes() > 0)
+                            .thenComparingLong(StageReplica::estimateStateBytes));
             largest.onFailure(new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
                     "its state of " + largest.estimateStateBytes()

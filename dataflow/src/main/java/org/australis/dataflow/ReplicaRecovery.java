@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica copies a peer: when it has no checkpoint, when the peer has redone a backlog for both, or when it
- * cannot compute what a peer may have, because its input has been trimmed or its query dropped.
+ * cannot compute what a peer may have, because its input has been trimmed or its query has failed or been dropped.
  */
 final class ReplicaRecovery {
     static final long RETRY_NANOS = 500 * Timestamps.MILLISECOND;
-    private static final long DROPPED_RETRY_NANOS = 10 * Timestamps.SECOND;
+    private static final long STOPPED_RETRY_NANOS = 10 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final DeployedQuery query;
@@ -41,7 +41,7 @@ final class ReplicaRecovery {
     /** Advances the recovery. {@code redoPeer} is the result of {@link BacklogController#findCopySource}. */
     void poll(StageReplica replica, long cursor, boolean isInputTrimmed, @Nullable String redoPeer) {
         long now = endpoint.monotonicNanos();
-        boolean isDropped = query.getEntry().dropped();
+        boolean isQueryStopped = query.getEntry().dropped() || !query.isRunning();
         if (!isInputTrimmed) {
             peersWithoutLaterState.clear();
         }
@@ -53,9 +53,10 @@ final class ReplicaRecovery {
                     peersWithoutLaterState.add(downloadPeer);
                 }
                 download = null;
-                nextAttemptNanos = now + (remainingPeerCount == 0 && isDropped ? DROPPED_RETRY_NANOS : RETRY_NANOS);
+                nextAttemptNanos =
+                        now + (remainingPeerCount == 0 && isQueryStopped ? STOPPED_RETRY_NANOS : RETRY_NANOS);
             }
-        } else if ((remainingPeerCount > 0 || isInputTrimmed || isDropped || redoPeer != null)
+        } else if ((remainingPeerCount > 0 || isInputTrimmed || isQueryStopped || redoPeer != null)
                 && now >= nextAttemptNanos) {
             List<String> peers = redoPeer != null ? List.of(redoPeer) : listPeers();
             if (!peers.isEmpty()) {

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The durable state of a stage replica: its output logs and a checkpoint that they reach. */
+/**
+ * The durable state of a stage replica: its output logs and a checkpoint that they reach. A replica that stops without a usable
+ * state also saves the end of its output, as a checkpoint without state in a file of its own.
+ */
 final class ReplicaStore {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaStore.class);
     private static final FileFormat FORMAT = FileFormats.REPLICA_CHECKPOINT;
@@ -26,87 +29,121 @@ final class ReplicaStore {
 
     private final List<Feed> outputs = new ArrayList<>();
     private final SnapshotFile checkpointFile;
+    private final SnapshotFile outputEndFile;
+    private final Storage storage;
+    private final String outputEndPath;
+    private long savedOutputEnd = Timestamps.BEGINNING;
     private boolean closed;
 
-    private ReplicaStore(
-            Storage storage, FragmentId id, List<Long> outputStarts, long syncedEnd, Capacities capacities) {
-        String directory = id.toDirectory();
-        checkpointFile = openCheckpointFile(storage, directory);
-        for (long start : outputStarts) {
-            outputs.add(new Feed(storage, directory + "/output-" + outputs.size(), start, syncedEnd, capacities));
-        }
+    private ReplicaStore(Storage storage, FragmentId id) {
+        this.storage = storage;
+        checkpointFile = new SnapshotFile(storage, id.toDirectory() + "/checkpoint", FORMAT);
+        outputEndPath = id.toDirectory() + "/stopped-output";
+        outputEndFile = new SnapshotFile(storage, outputEndPath, FORMAT);
     }
 
     /**
-     * Opens the store. Damage deletes nothing: outputs that do not reach the checkpoint have damaged spans, and those of
-     * a damaged checkpoint are kept, because a peer may lack one of their blocks.
+     * Opens the store, and deletes nothing. Outputs that do not reach their saved end have damaged spans. Those without an
+     * intact checkpoint are kept, because a peer may lack one of their blocks.
      *
      * @param initialStarts the start of each output if there is no intact checkpoint
      */
     static Recovered recover(Storage storage, FragmentId id, List<Long> initialStarts, Capacities capacities) {
-        Checkpoint checkpoint = null;
-        try {
-            byte[] bytes = openCheckpointFile(storage, id.toDirectory()).read();
-            if (bytes == null) {
-                storage.delete(id.toDirectory());
-            } else {
-                checkpoint = Checkpoint.decode(bytes);
-            }
-        } catch (AustralisException exception) {
-            if (!FragmentFailures.isCorruption(exception)) {
-                throw exception;
-            }
-            LOG.error("Ignoring the checkpoint of {}: {}", id.toDirectory(), exception.getMessage());
+        ReplicaStore store = new ReplicaStore(storage, id);
+        Checkpoint checkpoint = tryReadCheckpoint(store.checkpointFile, id);
+        Checkpoint latest = tryReadCheckpoint(store.outputEndFile, id);
+        if (latest != null) {
+            store.savedOutputEnd = latest.cursor();
         }
-        return new Recovered(
-                checkpoint == null
-                        ? new ReplicaStore(storage, id, initialStarts, Timestamps.BEGINNING, capacities)
-                        : new ReplicaStore(storage, id, checkpoint.retainedFrom(), checkpoint.cursor(), capacities),
-                checkpoint);
+        if (checkpoint != null && checkpoint.cursor() >= store.savedOutputEnd) {
+            latest = checkpoint;
+        }
+        for (long start : latest == null ? initialStarts : latest.retainedFrom()) {
+            store.outputs.add(new Feed(
+                    storage,
+                    id.toDirectory() + "/output-" + store.outputs.size(),
+                    start,
+                    latest == null ? Timestamps.BEGINNING : latest.cursor(),
+                    capacities));
+        }
+        return new Recovered(store, checkpoint);
     }
 
     @Nullable
     Checkpoint readCheckpoint() {
-        byte[] bytes = checkpointFile.read();
-        return bytes == null ? null : Checkpoint.decode(bytes);
+        return readCheckpoint(checkpointFile);
     }
 
     List<Feed> getOutputs() {
         return outputs;
     }
 
-    /** Makes the logs durable. Calls must not overlap each other or {@link #save}. */
-    CompletableFuture<Void> syncOutputs() {
-        return CompletableFuture.allOf(outputs.stream().map(Feed::sync).toArray(CompletableFuture[]::new));
+    long getSavedOutputEnd() {
+        return savedOutputEnd;
+    }
+
+    /** Makes the logs and then their {@code end} durable. Calls must not overlap each other or {@link #save}. */
+    CompletableFuture<Void> saveOutputEnd(long end) {
+        return writeAfterOutputs(
+                        outputEndFile,
+                        new Checkpoint(
+                                end,
+                                0,
+                                outputs.stream().map(Feed::getRetainedFrom).toList(),
+                                new byte[0]))
+                .thenRun(() -> savedOutputEnd = end);
     }
 
     /** Makes the logs and then the checkpoint durable, and trims the logs to it. Calls must not overlap. */
     CompletableFuture<Boolean> save(Checkpoint checkpoint) {
-        byte[] bytes = checkpoint.encode();
         List<Long> retainedFrom = checkpoint.retainedFrom();
-        return syncOutputs()
-                .thenCompose(_ -> {
-                    CompletableFuture<Boolean> written = new CompletableFuture<>();
-                    if (!closed) {
-                        checkpointFile.write(bytes, () -> written.complete(true));
-                    }
-                    return written;
-                })
-                .thenApply(written -> {
-                    for (int index = 0; index < outputs.size(); index++) {
-                        outputs.get(index).trim(retainedFrom.get(index));
-                    }
-                    return written;
-                });
+        long cursor = checkpoint.cursor();
+        return writeAfterOutputs(checkpointFile, checkpoint).thenApply(written -> {
+            if (savedOutputEnd != Timestamps.BEGINNING && savedOutputEnd <= cursor) {
+                storage.delete(outputEndPath);
+                savedOutputEnd = Timestamps.BEGINNING;
+            }
+            for (int index = 0; index < outputs.size(); index++) {
+                outputs.get(index).trim(retainedFrom.get(index));
+            }
+            return written;
+        });
     }
 
     void close() {
         closed = true;
         checkpointFile.close();
+        outputEndFile.close();
         outputs.forEach(Feed::close);
     }
 
-    private static SnapshotFile openCheckpointFile(Storage storage, String directory) {
-        return new SnapshotFile(storage, directory + "/checkpoint", FORMAT);
+    private CompletableFuture<Boolean> writeAfterOutputs(SnapshotFile file, Checkpoint checkpoint) {
+        byte[] bytes = checkpoint.encode();
+        return CompletableFuture.allOf(outputs.stream().map(Feed::sync).toArray(CompletableFuture[]::new))
+                .thenCompose(_ -> {
+                    CompletableFuture<Boolean> written = new CompletableFuture<>();
+                    if (!closed) {
+                        file.write(bytes, () -> written.complete(true));
+                    }
+                    return written;
+                });
+    }
+
+    private static @Nullable Checkpoint readCheckpoint(SnapshotFile file) {
+        byte[] bytes = file.read();
+        return bytes == null ? null : Checkpoint.decode(bytes);
+    }
+
+    /** Returns null if {@code file} is missing or damaged. */
+    private static @Nullable Checkpoint tryReadCheckpoint(SnapshotFile file, FragmentId id) {
+        try {
+            return readCheckpoint(file);
+        } catch (AustralisException exception) {
+            if (!FragmentFailures.isCorruption(exception)) {
+                throw exception;
+            }
+            LOG.error("Ignoring the checkpoint of {}: {}", id.toDirectory(), exception.getMessage());
+            return null;
+        }
     }
 }

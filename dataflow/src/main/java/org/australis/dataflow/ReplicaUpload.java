@@ -56,7 +56,7 @@ final class ReplicaUpload implements SessionHandler {
             session.close();
             return;
         }
-        if (!replica.hasStateAheadOf(request.cursor(), request.needsCheckpointAhead())) {
+        if (!replica.isAheadOf(request)) {
             sendState(session, replica, request, null);
             return;
         }
@@ -77,7 +77,7 @@ final class ReplicaUpload implements SessionHandler {
                 output++) {
             long from = Math.max(
                     checkpoint.retainedFrom().get(output), request.outputEnds().get(output));
-            cursors.add(replica.openCursor(output, from, checkpoint.cursor()));
+            cursors.add(replica.openCursor(output, from, replica.findUploadEnd(checkpoint)));
         }
         sender = new BacklogSender(scheduler, session, new CursorSequence(cursors));
         sender.onWritable();

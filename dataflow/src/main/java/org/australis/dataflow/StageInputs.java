@@ -202,6 +202,17 @@ final class StageInputs implements FragmentInput {
         return null;
     }
 
+    /** Returns the earliest end of the input from a producer whose replicas have all failed, or {@code END}. */
+    long findFailedInputEnd() {
+        long end = Timestamps.END;
+        for (InputChannel channel : channels) {
+            if (channel.getReceiver().findFailure() != null) {
+                end = Math.min(end, channel.getStableFrontier());
+            }
+        }
+        return end;
+    }
+
     /** Returns whether no replica of some producer has the input that this replica needs next. */
     boolean isTrimmedEverywhere() {
         return channels.stream().anyMatch(channel -> channel.getReceiver().isTrimmedEverywhere());
@@ -251,7 +262,7 @@ final class StageInputs implements FragmentInput {
 
     @Override
     public long getStableLimit() {
-        return emptyScans.isEmpty() ? query.findOutputEnd(id.stage()) : start;
+        return emptyScans.isEmpty() ? query.findOutputEnd() : start;
     }
 
     @Override

@@ -45,7 +45,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private final FailureRecorder failures;
     private final DeployedQuery query;
     private final FragmentId id;
-    private final long startNanos;
+    private final FrontierFinality finality;
     private final QueryPlan.StageInput step;
 
     private final ReplicaStore store;
@@ -66,8 +66,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private @Nullable Fragment fragment;
     private List<MissingInput> stalledOn = List.of();
     private String failure = "";
-    /** Whether this run has passed all stable output that an earlier one may have delivered and then lost. */
-    private boolean isFrontierFinal;
+    /** Whether this run has failed, or has read all output of a failed producer. */
+    private boolean isRunFailed;
+    /** A peer's state that a stopped replica saves without restoring it. */
+    private @Nullable Checkpoint unsavedCopy;
 
     private boolean isBusy;
     private boolean isFinished;
@@ -80,15 +82,16 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             LostRecordHandler lostRecordHandler,
             ConsumerCheckpoints consumerCheckpoints,
             DeployedQuery query,
-            FragmentId id) {
+            FragmentId id,
+            boolean isFirstRun) {
         this.endpoint = endpoint;
         this.resources = resources;
         this.failures = failures;
         this.query = query;
         this.id = id;
-        startNanos = endpoint.monotonicNanos();
+        long startNanos = endpoint.monotonicNanos();
         pollPacer = new PollPacer(endpoint.timeouts(), query.getEntry().maxDelayNanos(), startNanos);
-        isFrontierFinal = !endpoint.storage().exists(id.toDirectory());
+        finality = new FrontierFinality(query, id, endpoint.name(), isFirstRun, startNanos);
         step = new QueryPlan.StageInput(false, id.stage());
         program = query.compile(step, query.describeFragment(MissingInput.Cause.BACKLOG, id.stage(), id.partition()));
         ReplicaStore.Recovered recovered = ReplicaStore.recover(
@@ -98,9 +101,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 endpoint.capacities());
         Checkpoint checkpoint = recovered.checkpoint();
         store = recovered.store();
-        idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
+        idleLane = createLane(checkpoint, !query.getEntry().dropped() && failures.findFailure(query, id) == null);
         output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
-        checkpoints = new CheckpointWriter(endpoint, store, consumerCheckpoints, query, step, idleLane.getCursor());
+        checkpoints =
+                new CheckpointWriter(endpoint, store, consumerCheckpoints, query, step, idleLane.getOutputFrontier());
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
         repairer = new OutputRepairer(
                 endpoint,
@@ -121,22 +125,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (closed) {
             return;
         }
-        if (stopAtDropEnd()) {
-            return;
-        }
-        FailureEntry recorded = failures.findFailure(query, id);
-        if (recorded != null) {
-            FailureEntry own = query.getFailures().findReplicaFailure(id.stage(), id.partition(), endpoint.name());
-            isFrontierFinal |= own != null && own.isFrontierFinal() && own.stableFrontier() <= getLoggedFrontier();
-            // A lost state is recomputed by a new version, for which subscribers wait.
-            stop(recorded.reason(), recorded.cause() != FailureEntry.Cause.STATE_LOST);
-            return;
-        }
-        if (!failure.isEmpty() && !tryResume()) {
-            close();
-            return;
-        }
-        if (stopAtSpanEnd()) {
+        finality.applyCatalog(getLoggedFrontier(), endpoint.monotonicNanos());
+        if (stopAtOutputEnd() || (inputs == null && !tryResume())) {
             return;
         }
         if (fragment != null
@@ -159,8 +149,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (!pollPacer.tryPoll(now, isBusy)) {
             return;
         }
-        if (inputs == null || !stopAtDropEnd()) {
-            stopAtSpanEnd();
+        if (inputs == null) {
+            applyCatalog();
+        } else {
+            stopAtOutputEnd();
         }
         StageInputs currentInputs = inputs;
         if (currentInputs != null) {
@@ -183,24 +175,32 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 getStableFrontier(),
                 inputs != null && inputs.isTrimmed(),
                 backlog == null ? null : backlog.findCopySource());
-        if (checkpoints.tryBeginSave(getStableFrontier())) {
+        if ((inputs != null || unsavedCopy != null || isStateUsable())
+                && checkpoints.tryBeginSave(getStableFrontier())) {
             runWithStableState(this::saveCheckpoint);
+        } else if (inputs == null && !checkpoints.isSaving()) {
+            if (!isFinished) {
+                idleLane.discardState();
+            }
+            checkpoints.saveOutputEnd(getLoggedFrontier(), this::onFailure);
         }
     }
 
     /** Continues from a peer's state, which the output logs must reach, unless the stable lane has passed it. */
     void adoptState(Checkpoint copy) {
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(getLoggedFrontier()));
         if (copy.cursor() <= getStableFrontier()) {
             return;
         }
         LOG.info("Copied the state of {} from a peer", getName());
-        isFrontierFinal = false;
+
         // An abandoned step may still use the old program.
         program = query.compile(step, program.identity());
-        idleLane = restoreLane(copy);
+        idleLane = createLane(copy, inputs != null);
+        unsavedCopy = idleLane.hasUsableState() ? null : copy;
         getDigest().skipTo(copy.digest());
         checkpoints.requestCheckpoint();
-        output.forEachBroadcaster(broadcaster -> broadcaster.announceStableFrontier(copy.cursor()));
+
         if (fragment != null && inputs != null && backlog != null) {
             fragment.close();
             fragment = null;
@@ -211,24 +211,50 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         }
     }
 
-    /** Returns whether the stable frontier, or else the checkpoint, is beyond {@code peerCursor}, and the state is not lost. */
-    boolean hasStateAheadOf(long peerCursor, boolean needsCheckpointAhead) {
-        return (needsCheckpointAhead ? checkpoints.getSavedCursor() : getStableFrontier()) > peerCursor
-                && (fragment != null || isStateUsable());
+    /** Returns whether this replica has a later state than the peer or, if it has stopped, more output. */
+    boolean isAheadOf(ReplicaUpload.Request peer) {
+        if (inputs == null) {
+            return checkpoints.getSavedCursor() > peer.cursor()
+                    || getLoggedFrontier() > Collections.min(peer.outputEnds());
+        }
+        return (peer.needsCheckpointAhead() ? checkpoints.getSavedCursor() : getStableFrontier()) > peer.cursor();
     }
 
-    /** Passes the state at the stable frontier to {@code consumer}, or null if the replica stops or restarts first. */
+    /** Returns the time up to which a peer copies the output together with {@code state}. */
+    long findUploadEnd(Checkpoint state) {
+        return inputs == null ? getLoggedFrontier() : state.cursor();
+    }
+
+    /** Passes the latest intact state to {@code consumer}, or null if the replica restarts first. */
     void captureState(Consumer<@Nullable Checkpoint> consumer) {
-        runWithStableState(() -> consumer.accept(
-                isStateUsable()
-                        ? Checkpoint.capture(
-                                getStableLane(),
-                                isFinished,
-                                getDigest(),
-                                store.getOutputs().stream()
-                                        .map(feed -> Math.min(feed.getRetainedFrom(), getStableFrontier()))
-                                        .toList())
-                        : null));
+        runWithStableState(() -> {
+            Checkpoint state = null;
+            try {
+                state = findLatestState();
+            } finally {
+                consumer.accept(state);
+            }
+        });
+    }
+
+    private @Nullable Checkpoint findLatestState() {
+        List<Long> retainedFrom = getOutputs().stream()
+                .map(feed -> Math.min(feed.getRetainedFrom(), getStableFrontier()))
+                .toList();
+        if (isStateUsable()) {
+            return Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom);
+        }
+        if (closed || inputs != null) {
+            return null;
+        }
+        Checkpoint saved = store.readCheckpoint();
+        return saved == null
+                ? Checkpoint.capture(
+                        Lane.createEmpty(query.compile(step, program.identity()), program.start()),
+                        false,
+                        new OutputDigest(0),
+                        retainedFrom)
+                : saved.withRetainedFrom(retainedFrom);
     }
 
     ClusterStatus.FragmentStatus getStatus() {
@@ -243,12 +269,13 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 state,
                 feed.getStableFrontier(),
                 feed.getLiveFrontier(),
-                checkpoints.getSavedCursor(),
+                inputs == null && unsavedCopy == null ? checkpoints.getDurableEnd() : checkpoints.getSavedCursor(),
                 stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
-                isTrimmed ? "input that this replica needs has been trimmed; it is waiting to copy a peer" : failure,
+                isTrimmed ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : failure,
                 isFinished,
+                isFrontierFinal(),
                 state == FeedState.CORRECTING ? correction.estimateCorrection() : null);
     }
 
@@ -266,14 +293,17 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         return closed ? 0 : getStableLane().getStateBytes();
     }
 
+    boolean isQueryRunning() {
+        return query.isRunning();
+    }
+
     void scrubOutput() {
         repairer.scrubOutput();
     }
 
     /** Stops waiting for a peer's redo. Returns false if this replica cannot get the input for its own. */
     boolean tryResumeRedo() {
-        if ((query.getEntry().dropped() && (isFinished || !query.isRunning()))
-                || (inputs != null && inputs.isTrimmedEverywhere())) {
+        if (isFinished || (inputs == null && !query.isRunning()) || (inputs != null && inputs.isTrimmedEverywhere())) {
             return false;
         }
         if (backlog != null) {
@@ -350,7 +380,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 isRevision,
                 isRevision && inputs != null && inputs.getEvictedEnd() <= program.findWarmUpStart(bucket.from()));
         if (bucket.isStable() && inputs != null) {
-            isFrontierFinal |= originNanos > startNanos;
+            finality.recordStableOutput(originNanos);
             inputs.trim(Objects.requireNonNull(fragment).getOldestCursor());
         }
     }
@@ -418,19 +448,30 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         }
     }
 
-    /** Restores the checkpoint's state but keeps the later output, since a second run may not reproduce all of it. */
+    /**
+     * Returns whether the lane can run. After a stop, it restores the checkpoint's state but keeps the later output, since a
+     * second run may not reproduce all of it.
+     */
     private boolean tryResume() {
+        if (failure.isEmpty() && idleLane.hasUsableState()) {
+            return true;
+        }
+        if (checkpoints.isSaving() || unsavedCopy != null) {
+            return false;
+        }
         LOG.info("Resuming {} from its checkpoint", getName());
-        if (getDigest().isMismatched() || checkpoints.isSaving()) {
+        if (getDigest().isMismatched()) {
+            close();
             return false;
         }
         try {
+            idleLane.discardState();
             Checkpoint checkpoint = store.readCheckpoint();
             program = query.compile(step, program.identity());
-            idleLane = checkpoint == null ? Lane.createEmpty(program, program.start()) : restoreLane(checkpoint);
+            idleLane = createLane(checkpoint, true);
             getDigest().skipTo(checkpoint == null ? 0 : checkpoint.digest());
-        } catch (UncheckedIOException | AustralisException exception) {
-            LOG.warn("Restarting {}: {}", getName(), exception.getMessage());
+        } catch (RuntimeException exception) {
+            onFailure(exception);
             return false;
         }
         failure = "";
@@ -446,6 +487,36 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 getOutputs().stream().mapToLong(Feed::getStableFrontier).min().orElseThrow());
     }
 
+    private boolean isFrontierFinal() {
+        return finality.isFinal(getLoggedFrontier());
+    }
+
+    /** Stops computing if the query has been dropped, has failed or has been replaced, and no output is due. Returns whether so. */
+    private boolean stopAtOutputEnd() {
+        return stopAtDropEnd() || stopAtFailure() || stopAtSpanEnd();
+    }
+
+    private boolean stopAtFailure() {
+        FailureEntry recorded = failures.findFailure(query, id);
+        isRunFailed &= recorded != null;
+        if (recorded == null
+                || (recorded.cause() == FailureEntry.Cause.ERROR && !isRunFailed && lacksOutputBeforeFailure())) {
+            return false;
+        }
+        // A lost state is recomputed by a new version, for which subscribers wait.
+        stop(recorded.reason(), recorded.cause() != FailureEntry.Cause.STATE_LOST);
+        return true;
+    }
+
+    /** Returns whether the query has failed, and this replica may have lost output that was delivered before that. */
+    private boolean lacksOutputBeforeFailure() {
+        FailureEntry own = query.getFailures().findReplicaFailure(id.stage(), id.partition(), endpoint.name());
+        return !query.isRunning()
+                && !isFrontierFinal()
+                && getLoggedFrontier()
+                        < Math.min(query.findOutputEnd(), own == null ? Timestamps.END : own.stableFrontier());
+    }
+
     /** Stops computing if this version of the query is replaced and has produced all of its output. Returns whether so. */
     private boolean stopAtSpanEnd() {
         long end = query.getEntry().span().to();
@@ -453,19 +524,22 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             return false;
         }
         finishComputing();
+        failure = "";
+        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(""));
         setStalledOn(getStableFrontier() < end ? describeOwnAbsence() : List.of());
         return true;
     }
 
     /** Stops computing if the query is dropped and no peer is known to be ahead. Returns whether so. */
     private boolean stopAtDropEnd() {
-        if (!query.getEntry().dropped() || (!isFinished && getLoggedFrontier() < query.findOutputEnd(id.stage()))) {
+        if (!query.getEntry().dropped() || (!isFinished && getLoggedFrontier() < query.findOutputEnd())) {
             return false;
         }
-        stop(describeDrop(), true);
         if (!query.isEndOpen()) {
             finishComputing();
         }
+        // A consumer that gets the reason from every replica expects no more output.
+        stop(describeDrop(), isFinished || (isFrontierFinal() && query.findConsumerStage(step) < 0));
         return true;
     }
 
@@ -481,11 +555,15 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     /** A stage records its own failure, so it is only passed on. A scan has no replicas, so its consumer fails for it. */
     private void checkUpstreams(StageInputs source) {
-        String stageFailure = Objects.requireNonNullElse(source.findUpstreamFailure(false), "");
-        output.forEachBroadcaster(broadcaster -> broadcaster.announceFailure(stageFailure));
+        String stageFailure =
+                source.findFailedInputEnd() <= getStableFrontier() ? source.findUpstreamFailure(false) : null;
+        output.forEachBroadcaster(
+                broadcaster -> broadcaster.announceFailure(Objects.requireNonNullElse(stageFailure, "")));
         String scanFailure = source.findUpstreamFailure(true);
         if (scanFailure != null) {
             fail(FailureEntry.Cause.ERROR, scanFailure, Timestamps.BEGINNING);
+        } else if (stageFailure != null && (query.getEntry().dropped() || !query.isRunning())) {
+            fail(FailureEntry.Cause.ERROR, stageFailure, Timestamps.BEGINNING);
         } else if (source.isTrimmedEverywhere() && recovery.hasNoPeerWithLaterState()) {
             fail(
                     FailureEntry.Cause.STATE_LOST,
@@ -499,9 +577,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private void fail(FailureEntry.Cause cause, String reason, long retainedFrom) {
         if (query.getEntry().dropped()) {
             finishComputing();
-        } else {
-            failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal, retainedFrom);
+        } else if (query.isRunning()) {
+            failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal(), retainedFrom);
         }
+        isRunFailed = true;
         applyCatalog();
     }
 
@@ -526,9 +605,18 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                         + Timestamps.format(end) + "; subscribe from that time to read the rest";
     }
 
-    private Lane restoreLane(Checkpoint checkpoint) {
+    /** Without {@code restoresState}, the lane has only its frontier, and so takes no memory. */
+    private Lane createLane(@Nullable Checkpoint checkpoint, boolean restoresState) {
+        if (checkpoint == null) {
+            return Lane.createEmpty(program, program.start());
+        }
         // The node's copy of the catalog may not show yet that the query has ended.
         isFinished |= checkpoint.state().length == 0;
+        if (!isFinished && !restoresState) {
+            Lane lane = Lane.createEmpty(program, checkpoint.cursor());
+            lane.discardState();
+            return lane;
+        }
         return new Lane(
                 program,
                 isFinished ? program.factory().create() : program.factory().restore(new WireReader(checkpoint.state())),
@@ -580,15 +668,16 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private void saveCheckpoint() {
-        if (isStateUsable()) {
+        Checkpoint copy = isFinished ? null : unsavedCopy;
+        unsavedCopy = null;
+        if (copy != null || isStateUsable()) {
             checkpoints.saveCheckpoint(
                     getStableFrontier(),
-                    retainedFrom -> Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom),
+                    retainedFrom -> copy != null
+                            ? copy.withRetainedFrom(retainedFrom)
+                            : Checkpoint.capture(getStableLane(), isFinished, getDigest(), retainedFrom),
                     this::reportCheckpoint,
                     this::onFailure);
-        } else if (!closed && !failure.isEmpty()) {
-            // The delivered output must outlast a restart, since a second run may fail earlier.
-            checkpoints.syncOutputs(this::onFailure);
         } else {
             checkpoints.cancelSave();
         }

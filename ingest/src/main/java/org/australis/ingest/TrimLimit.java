@@ -3,6 +3,7 @@ package org.australis.ingest;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
@@ -39,7 +40,10 @@ final class TrimLimit {
         if (limit != lastLimit) {
             lastLimit = limit;
             nextRequestNanos = now + changeIntervalNanos;
-        } else if (requestedLimit > limit && now >= nextRequestNanos) {
+        } else if (requestedLimit > limit
+                && now >= nextRequestNanos
+                // The replacement of a failed query reads the input before the end of its record.
+                && QueryFailures.listFailedReaders(snapshot, table).isEmpty()) {
             nextRequestNanos = now + changeIntervalNanos;
             Transaction transaction = Transaction.create();
             transaction.requireUnchanged(snapshot, TrimLimitEntry.KIND, table);

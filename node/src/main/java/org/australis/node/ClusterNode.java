@@ -21,6 +21,7 @@ import org.australis.dataflow.lane.WorkMeter;
 import org.australis.ingest.IngestService;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
+import org.australis.node.admin.DrainFencer;
 import org.australis.node.admin.QueryRecoverer;
 import org.australis.node.admin.RecordRecomputer;
 import org.australis.node.admin.StatusService;
@@ -72,7 +73,7 @@ public final class ClusterNode {
         ingest.start();
         fragments.start();
         StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
-        new AdminService(endpoint, catalog, streams).start();
+
         StatusService status = new StatusService(
                 endpoint,
                 catalog,
@@ -82,6 +83,7 @@ public final class ClusterNode {
                 heapUsedBytes,
                 () -> describeCatalogProblem(voter));
         status.start();
+        new AdminService(endpoint, catalog, streams, status::fetchFragmentStatuses).start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
             new VersionCleaner(
@@ -90,6 +92,7 @@ public final class ClusterNode {
                             catalog,
                             status::fetchFragmentStatuses)
                     .start();
+            new DrainFencer(endpoint, catalog).start();
             new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
         }
         new LatencyMonitor(endpoint, catalog).start();

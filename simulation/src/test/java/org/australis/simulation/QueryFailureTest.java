@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A query survives bursts of output. One that fails is shown as failed, holds no input, and continues without a gap. */
+/** A query survives bursts of output. One that fails is shown as failed, keeps its input, and continues without a gap. */
 class QueryFailureTest {
     /** Gives fragments a quota of 1 MiB. */
     private static final long SMALL_HEAP_BYTES = 8 << 20;
@@ -79,7 +79,7 @@ class QueryFailureTest {
     }
 
     @Test
-    void failedQueryIsShownAndReleasesItsInput() {
+    void failedQueryIsShownAndKeepsItsInputUntilItIsDropped() {
         failQuery();
         assertThat(showQuery()).contains("failed").anyMatch(value -> value.contains("memory quota"));
         assertThat(script.cluster
@@ -88,8 +88,14 @@ class QueryFailureTest {
                         .getFirst()
                         .blockers())
                 .singleElement()
-                .satisfies(blocker -> assertThat(blocker.detail()).contains("memory quota"));
+                .satisfies(blocker ->
+                        assertThat(blocker.detail()).contains("memory quota", "retention of readings is suspended"));
+
         long peakBytes = outlastRetention();
+        assertThat(countIngestBytes()).isGreaterThanOrEqualTo(peakBytes);
+
+        script.cluster.executeSql("DROP QUERY q");
+        sendSeconds(2000, 2074);
         assertThat(countIngestBytes()).isLessThan(peakBytes / 2);
     }
 
@@ -161,7 +167,7 @@ class QueryFailureTest {
     }
 
     @Test
-    void replacementKeepsTheDeliveredRowsOfAFailedQueryWhoseInputIsTrimmed() {
+    void replacementContinuesAFailedQueryAfterTheRetentionOfItsTable() {
         RecordReader firstReader = createQuery(PAIRS);
         sendBurst();
         assertThat(firstReader.getStableRows()).hasSize(12);
@@ -171,7 +177,9 @@ class QueryFailureTest {
         script.world.runFor(15 * SECOND);
         RecordReader reader = script.subscribe("q", BEGINNING);
         script.world.runFor(5 * SECOND);
-        assertThat(reader.getStableRows()).isEqualTo(firstReader.getStableRows());
+        assertThat(reader.getFailure()).isEmpty();
+        assertThat(reader.getStableRows().subList(0, 12)).isEqualTo(firstReader.getStableRows());
+        assertThat(reader.getStableRows()).hasSize(19 + BURST_ROW_COUNT + 5 * 1500 + 74);
     }
 
     /** The restarted replicas cannot know how far their first run came, so the boundary must be a fence. */

@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
  * A dropped query whose record is not yet durable on every replica. The replicas stop at different frontiers, so the query
  * keeps its input and its earlier stages until each has reached the furthest one.
  *
- * @param end the furthest stable frontier that a replica of the record has reported
- * @param isEndFinal whether every replica had stopped at or before {@code end}
+ * @param end the furthest stable frontier that a replica of the record has reported, or the time of a fence
+ * @param isEndFinal whether no stable output beyond {@code end} has been or can be delivered
+ * @param needsFence whether the replicas cannot tell how much was delivered, so that only a fence makes the end final
  */
-public record DrainEntry(long queryId, long end, boolean isEndFinal) {
+public record DrainEntry(long queryId, long end, boolean isEndFinal, boolean needsFence) {
     public static final CatalogKind<DrainEntry> KIND = new CatalogKind<>("drain", DrainEntry.class);
 
     public static @Nullable DrainEntry find(CatalogSnapshot snapshot, QueryEntry version) {

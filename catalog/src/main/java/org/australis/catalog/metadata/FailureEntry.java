@@ -44,4 +44,9 @@ public record FailureEntry(
         return new FailureEntry(
                 queryId, stage, partition, node, newCause, newReason, stableFrontier, isFrontierFinal, retainedFrom);
     }
+
+    public FailureEntry withNode(String newNode, boolean isNewFrontierFinal) {
+        return new FailureEntry(
+                queryId, stage, partition, newNode, cause, reason, stableFrontier, isNewFrontierFinal, retainedFrom);
+    }
 }

@@ -81,7 +81,7 @@ public record QueryEntry(
                 dropped,
                 scans,
                 stages,
-                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary));
+                new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary, span.isRecomputed()));
     }
 
     /** Returns the time from which subscribers read the last stage. */
@@ -94,9 +94,9 @@ public record QueryEntry(
         return Math.max(plan.computeInputStart(step, start), span.inputFrom());
     }
 
-    /** A dropped query keeps only its last stage, which holds the record. */
-    public int findFirstHostedStage() {
-        return dropped ? stages.size() - 1 : 0;
+    /** After its drain, a dropped query keeps only its last stage, which holds the record. */
+    public int findFirstHostedStage(CatalogSnapshot snapshot) {
+        return dropped && DrainEntry.find(snapshot, this) == null ? stages.size() - 1 : 0;
     }
 
     public QueryEntry withScans(List<ScanAssignment> nextScans) {

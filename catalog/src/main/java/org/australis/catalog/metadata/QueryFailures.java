@@ -2,13 +2,14 @@ package org.australis.catalog.metadata;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The recorded failures of one version of a query. The version has failed if every replica of one of its fragments has.
- * It then computes nothing and holds no ingest input.
+ * It then computes no new output, but keeps its input.
  *
  * @param entries also those of nodes that have since been evicted from their fragment
  */
@@ -17,8 +18,17 @@ public record QueryFailures(QueryEntry query, List<FailureEntry> entries) {
         return new QueryFailures(
                 query,
                 snapshot.list(FailureEntry.KIND).stream()
-                        .filter(entry -> entry.queryId() == query.id())
+                        .filter(entry -> entry.queryId() == query.id() && !query.dropped())
                         .toList());
+    }
+
+    /** Returns the failed versions that read {@code table}. Its retention is suspended while there is one. */
+    public static List<QueryEntry> listFailedReaders(CatalogSnapshot snapshot, String table) {
+        return snapshot.list(QueryEntry.KIND).stream()
+                .filter(query -> query.plan().scans().stream()
+                                .anyMatch(scan -> scan.table().equals(table))
+                        && read(snapshot, query).findQueryFailure() != null)
+                .toList();
     }
 
     public @Nullable FailureEntry findReplicaFailure(int stage, int partition, String node) {
@@ -50,19 +60,31 @@ public record QueryFailures(QueryEntry query, List<FailureEntry> entries) {
     }
 
     /**
-     * Returns a time beyond which the failed version has delivered no stable output, and up to which its failed fragment
-     * has output. Returns {@code Timestamps.END} if the version has not failed, or a replica cannot rule out later output.
+     * Returns a time beyond which the failed version has delivered no stable output. Returns {@code Timestamps.END} if the
+     * version has not failed, or no failed fragment can rule out later output.
      */
     public long findRecordEnd() {
-        FailureEntry failure = findQueryFailure();
-        return failure == null
-                ? Timestamps.END
-                : listReplicaFailures().stream()
+        return Math.max(
+                query.computeRecordStart(),
+                findEarliestFragmentEnd(entry -> entry.cause() == FailureEntry.Cause.ERROR && entry.isFrontierFinal()
+                        ? entry.stableFrontier()
+                        : Timestamps.END));
+    }
+
+    /** Returns the time that every failed fragment has reached, or {@code Timestamps.END} if the version has not failed. */
+    public long findFailedFrontier() {
+        return findEarliestFragmentEnd(FailureEntry::stableFrontier);
+    }
+
+    private long findEarliestFragmentEnd(ToLongFunction<FailureEntry> replicaEnd) {
+        return listReplicaFailures().stream()
+                .filter(failure -> listRunningReplicas(failure.stage(), failure.partition())
+                        .isEmpty())
+                .mapToLong(failure -> entries.stream()
                         .filter(entry -> entry.isOfFragment(failure.stage(), failure.partition()))
-                        .mapToLong(entry -> entry.cause() == FailureEntry.Cause.ERROR && entry.isFrontierFinal()
-                                ? entry.stableFrontier()
-                                : Timestamps.END)
-                        .reduce(query.computeRecordStart(), Math::max);
+                        .mapToLong(replicaEnd)
+                        .reduce(Timestamps.BEGINNING, Math::max))
+                .reduce(Timestamps.END, Math::min);
     }
 
     public List<String> listRunningReplicas(int stage, int partition) {

@@ -7,9 +7,10 @@ import org.australis.core.time.Timestamps;
  *
  * @param predecessor the name of the entry of the version that ends at {@code from}, or empty
  * @param inputFrom the time before which input cannot affect the output in the span
+ * @param isRecomputed whether an earlier version with the same plan may have delivered output in the span
  */
-public record VersionSpan(String predecessor, long inputFrom, long from, long to) {
+public record VersionSpan(String predecessor, long inputFrom, long from, long to, boolean isRecomputed) {
     /** The span of a query that has never been replaced. */
     public static final VersionSpan UNLIMITED =
-            new VersionSpan("", Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END);
+            new VersionSpan("", Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, false);
 }

@@ -12,7 +12,7 @@ public record PlacedFragment(QueryEntry query, int stage, int partition) {
     public static List<PlacedFragment> listFragments(CatalogSnapshot snapshot) {
         List<PlacedFragment> fragments = new ArrayList<>();
         for (QueryEntry query : snapshot.list(QueryEntry.KIND)) {
-            for (int stage = query.findFirstHostedStage();
+            for (int stage = query.findFirstHostedStage(snapshot);
                     stage < query.stages().size();
                     stage++) {
                 for (int partition = 0;

@@ -11,11 +11,13 @@ import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DisplacementEntry;
+import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
@@ -130,15 +132,12 @@ final class ReplacementPlanner {
             ReplacementEntry entry, List<FragmentStatus> statuses, List<FragmentStatus> previousStatuses) {
         List<String> replicas = new ArrayList<>(listReplicas(entry));
         if (!replicas.isEmpty()) {
+            QueryEntry query = snapshot.get(QueryEntry.KIND, entry.query());
             boolean abandoned = nodes.lost().contains(entry.newNode())
-                    || hasFailed(
-                            snapshot.get(QueryEntry.KIND, entry.query()),
-                            entry.stage(),
-                            entry.partition(),
-                            entry.newNode())
+                    || (hasFailed(query, entry.stage(), entry.partition(), entry.newNode())
+                            && hasRunningReplica(query, entry.stage(), entry.partition()))
                     || (!entry.move() && nodes.reachable().contains(entry.oldNode()));
-            long start = snapshot.get(QueryEntry.KIND, entry.query())
-                    .computeInputStart(new QueryPlan.StageInput(false, entry.stage()));
+            long start = query.computeInputStart(new QueryPlan.StageInput(false, entry.stage()));
             Predicate<String> isNewNode = entry.newNode()::equals;
             Predicate<String> isKept = abandoned ? isNewNode.negate() : isNewNode;
             long keptCheckpoint = findCheckpointTime(entry, statuses, isKept);
@@ -149,10 +148,7 @@ final class ReplacementPlanner {
                     && (abandoned || requiredCheckpoint > start);
             // A fragment that has had no input writes no checkpoint, and would keep a node draining for ever.
             boolean isEmptyDrain = !NodeEntry.isActive(snapshot, entry.oldNode())
-                    && streamStatuses(entry, statuses)
-                                    .filter(status -> status.stableFrontier() <= start)
-                                    .count()
-                            == replicas.size();
+                    && isEmptyOrRecomputable(query, entry, start, statuses);
             if (!isCopied && !isEmptyDrain) {
                 return;
             }
@@ -160,11 +156,31 @@ final class ReplacementPlanner {
             if (!abandoned) {
                 replicas.set(replicas.indexOf(entry.oldNode()), entry.newNode());
                 updateDisplacement(entry);
+                recordUnknownFrontier(query, entry);
             }
             setReplicas(entry, replicas);
         }
         transaction.requireUnchanged(snapshot, ReplacementEntry.KIND, entry.toName());
         transaction.delete(ReplacementEntry.KIND, entry.toName());
+    }
+
+    /** A node that is down is given up only if the others cannot have lost output, or can compute it again. */
+    private boolean isEmptyOrRecomputable(
+            QueryEntry query, ReplacementEntry entry, long start, List<FragmentStatus> statuses) {
+        boolean isInputRetained = (!query.dropped() || DrainEntry.find(snapshot, query) != null)
+                && query.plan().scans().stream()
+                        .allMatch(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()) <= start);
+        boolean isOldNodeDispensable = isInputRetained
+                || query.span().to() <= query.computeRecordStart()
+                || streamStatuses(entry, statuses)
+                        .anyMatch(status ->
+                                status.frontierFinal() && !status.node().equals(entry.newNode()));
+        return listReplicas(entry).stream()
+                .allMatch(node -> streamStatuses(entry, statuses)
+                        .filter(status -> status.node().equals(node))
+                        .findAny()
+                        .map(status -> status.stableFrontier() <= start)
+                        .orElse(node.equals(entry.oldNode()) && isOldNodeDispensable));
     }
 
     /** Returns the changes, or null if there are none. */
@@ -186,7 +202,8 @@ final class ReplacementPlanner {
             return false;
         }
         List<String> candidates = reachableNodes.stream()
-                .filter(node -> NodeEntry.isActive(snapshot, node) && !hasFailed(query, stage, partition, node))
+                .filter(node -> NodeEntry.isActive(snapshot, node)
+                        && !(hasFailed(query, stage, partition, node) && hasRunningReplica(query, stage, partition)))
                 .toList();
         if ((replicas.size() < 2 && !move)
                 || replicas.containsAll(candidates)
@@ -200,11 +217,38 @@ final class ReplacementPlanner {
         replicas.add(newNode);
         setReplicas(entry, replicas);
         transaction.put(ReplacementEntry.KIND, name, entry);
+        QueryFailures failures = QueryFailures.read(snapshot, query);
+        if (failures.listRunningReplicas(stage, partition).isEmpty()) {
+            // A replica without an entry would make the failed query count as running.
+            FailureEntry failure = Objects.requireNonNull(failures.findReplicaFailure(stage, partition, oldNode));
+            FailureEntry inherited = failure.withNode(newNode, failure.isFrontierFinal());
+            transaction.requireUnchanged(snapshot, FailureEntry.KIND, failure.toName());
+            transaction.put(FailureEntry.KIND, inherited.toName(), inherited);
+        }
         return true;
+    }
+
+    private boolean hasRunningReplica(QueryEntry query, int stage, int partition) {
+        return !nodes.lost().containsAll(QueryFailures.read(snapshot, query).listRunningReplicas(stage, partition));
     }
 
     private boolean hasFailed(QueryEntry query, int stage, int partition, String node) {
         return QueryFailures.read(snapshot, query).findReplicaFailure(stage, partition, node) != null;
+    }
+
+    /** The evicted replica may have delivered more than the others, which learn of the eviction too late if they have stopped. */
+    private void recordUnknownFrontier(QueryEntry query, ReplacementEntry entry) {
+        DrainEntry drain = DrainEntry.find(snapshot, query);
+        if (drain != null && !drain.isEndFinal()) {
+            transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
+            transaction.put(DrainEntry.KIND, drain.toName(), new DrainEntry(drain.queryId(), drain.end(), false, true));
+        }
+        FailureEntry failure = QueryFailures.read(snapshot, query)
+                .findReplicaFailure(entry.stage(), entry.partition(), entry.newNode());
+        if (failure != null && !hasFailed(query, entry.stage(), entry.partition(), entry.oldNode())) {
+            FailureEntry evicted = failure.withNode(entry.oldNode(), false);
+            transaction.put(FailureEntry.KIND, evicted.toName(), evicted);
+        }
     }
 
     /** Passes the home region of the evicted replica on to the new one. */
@@ -241,7 +285,7 @@ final class ReplacementPlanner {
 
     private @Nullable QueryEntry findHostedQuery(String name, long queryId, int stage) {
         QueryEntry query = findQuery(name);
-        return query != null && query.id() == queryId && stage >= query.findFirstHostedStage() ? query : null;
+        return query != null && query.id() == queryId && stage >= query.findFirstHostedStage(snapshot) ? query : null;
     }
 
     private @Nullable QueryEntry findQuery(String name) {

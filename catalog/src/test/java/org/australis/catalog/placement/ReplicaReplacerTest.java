@@ -137,6 +137,7 @@ class ReplicaReplacerTest {
                                 0,
                                 "",
                                 false,
+                                true,
                                 null)));
     }
 }

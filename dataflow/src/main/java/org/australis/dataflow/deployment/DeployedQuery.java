@@ -43,6 +43,7 @@ public final class DeployedQuery {
     private QueryFailures failures;
     private @Nullable DrainEntry drain;
     private @Nullable QueryStreams streams;
+    private long outputEnd = Timestamps.END;
 
     public DeployedQuery(Catalog catalog, QueryEntry entry, Capacities capacities) {
         this.capacities = capacities;
@@ -63,15 +64,21 @@ public final class DeployedQuery {
         entry = newEntry;
         failures = QueryFailures.read(catalog.getSnapshot(), newEntry);
         drain = DrainEntry.find(catalog.getSnapshot(), newEntry);
+        long dropEnd = drain == null ? Timestamps.BEGINNING : drain.end();
+        outputEnd = Math.min(entry.span().to(), entry.dropped() ? dropEnd : failures.findFailedFrontier());
     }
 
     public QueryFailures getFailures() {
         return failures;
     }
 
-    /** Returns whether the query computes output, and so needs input. */
+    /** Returns whether the query may still have to compute output. A failed one does when it is resumed, replaced or dropped. */
+    public boolean holdsInput() {
+        return !entry.dropped() || drain != null;
+    }
+
     public boolean isRunning() {
-        return (!entry.dropped() || drain != null) && failures.findQueryFailure() == null;
+        return holdsInput() && failures.findQueryFailure() == null;
     }
 
     /** Returns whether a dropped query's record may still be extended to the frontier of another replica. */
@@ -80,17 +87,12 @@ public final class DeployedQuery {
     }
 
     /** Returns the time beyond which a stage computes no stable output. */
-    public long findOutputEnd(int stage) {
-        if (!entry.dropped() || (drain != null && stage < entry.stages().size() - 1)) {
-            return entry.span().to();
-        }
-        return drain == null
-                ? Timestamps.BEGINNING
-                : Math.min(drain.end(), entry.span().to());
+    public long findOutputEnd() {
+        return outputEnd;
     }
 
     public int findFirstHostedStage() {
-        return drain == null ? entry.findFirstHostedStage() : 0;
+        return entry.findFirstHostedStage(catalog.getSnapshot());
     }
 
     public QueryPlan.Scan getScan(int scan) {

@@ -26,6 +26,7 @@ import org.australis.protocol.admin.AdminMethods.SqlRequest;
 import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 import org.australis.transport.Endpoint;
@@ -54,11 +55,15 @@ public final class AdminService {
     private final DraftCommitter committer;
     private final ScriptRunner scriptRunner;
 
-    public AdminService(Endpoint endpoint, ReplicatedCatalog catalog, StreamAdministration streams) {
+    public AdminService(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            StreamAdministration streams,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.committer = new DraftCommitter(catalog, endpoint.scheduler());
-        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, streams);
+        this.scriptRunner = new ScriptRunner(endpoint, catalog, committer, streams, statusFetcher);
     }
 
     public void start() {
@@ -75,9 +80,7 @@ public final class AdminService {
                 request -> scripts.trackScript(request.requestId(), admitScript(request, this::executeSql)));
         rpc.register(
                 COORDINATE_SQL,
-                request -> scripts.trackScript(
-                        request.requestId(),
-                        admitScript(request, _ -> parseScript(request).thenCompose(scriptRunner::runScript))));
+                request -> scripts.trackScript(request.requestId(), admitScript(request, this::coordinateSql)));
         rpc.register(AdminMethods.DESCRIBE_TABLE, this::describeTable);
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
         rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
@@ -92,14 +95,22 @@ public final class AdminService {
                 () -> runner.apply(request));
     }
 
+    private CompletableFuture<SqlResponse> coordinateSql(SqlRequest request) {
+        ScriptGuard guard = new ScriptGuard(endpoint.environment().clock());
+        return parseScript(request).thenCompose(statements -> scriptRunner.runScript(statements, guard));
+    }
+
     private CompletableFuture<SqlResponse> executeSql(SqlRequest request) {
+        ScriptGuard guard = new ScriptGuard(endpoint.environment().clock());
         return parseScript(request)
                 .thenCompose(statements -> statements.stream().noneMatch(ScriptRunner::needsCoordinator)
-                        ? scriptRunner.runScript(statements)
-                        : selectCoordinator()
-                                .thenCompose(coordinator -> coordinator.equals(endpoint.name())
-                                        ? scriptRunner.runScript(statements)
-                                        : RemoteScript.execute(endpoint, coordinator, COORDINATE_SQL, request.sql())));
+                        ? scriptRunner.runScript(statements, guard)
+                        : selectCoordinator().thenCompose(coordinator -> {
+                            guard.requireRecentArrival();
+                            return coordinator.equals(endpoint.name())
+                                    ? scriptRunner.runScript(statements, guard)
+                                    : RemoteScript.execute(endpoint, coordinator, COORDINATE_SQL, request.sql());
+                        }));
     }
 
     private CompletableFuture<List<Statement>> parseScript(SqlRequest request) {

@@ -16,6 +16,7 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.Blocker;
 import org.australis.protocol.admin.Blocker.Cause;
 import org.australis.protocol.admin.ClusterStatus.NodeStatus;
@@ -53,7 +54,7 @@ final class BlockerDiagnosis {
                             failure.partition(),
                             failure.stableFrontier()),
                     failure.cause() == FailureEntry.Cause.STATE_LOST ? Cause.RECOVERY : Cause.QUERY_FAILED,
-                    failure.reason()));
+                    failure.reason() + describeHeldInput(query)));
         }
         ClockDiagnosis clocks = new ClockDiagnosis(
                 query,
@@ -193,5 +194,14 @@ final class BlockerDiagnosis {
             }
         }
         return replicas;
+    }
+
+    private static String describeHeldInput(QueryEntry query) {
+        return "; until the query is resumed, replaced or dropped, the retention of "
+                + query.plan().scans().stream()
+                        .map(QueryPlan.Scan::table)
+                        .distinct()
+                        .collect(Collectors.joining(", "))
+                + " is suspended";
     }
 }

@@ -14,16 +14,19 @@ final class DrainPlanner {
     /** Adds the next change to {@code transaction}. {@code outputs} has the replicas that have answered. */
     static void planChange(
             QueryEntry version, DrainEntry drain, List<FragmentStatus> outputs, Transaction transaction) {
-        // Replicas that have lost their input finish before the recorded end, which none can then reach.
-        boolean haveAllFinished = outputs.size() == version.listOutputNodes().size()
-                && outputs.stream().allMatch(FragmentStatus::finished);
+        boolean haveAllAnswered = outputs.size() == version.listOutputNodes().size();
+        // Replicas that fail or have lost their input finish before the recorded end, which none can then reach.
+        boolean haveAllFinished = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::finished);
         long end = outputs.stream()
                 .mapToLong(FragmentStatus::stableFrontier)
                 .reduce(haveAllFinished ? Timestamps.BEGINNING : drain.end(), Math::max);
-        boolean haveAllStopped = outputs.size() == version.listOutputNodes().size()
-                && outputs.stream().noneMatch(output -> output.failure().isEmpty());
-        DrainEntry next = new DrainEntry(drain.queryId(), end, drain.isEndFinal() || haveAllStopped);
-        if (haveAllStopped && outputs.stream().allMatch(output -> isDurable(version, output, end))) {
+        boolean haveAllStopped = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::hasStopped);
+        boolean needsFence =
+                drain.needsFence() || !haveAllAnswered || outputs.stream().anyMatch(output -> !output.frontierFinal());
+        boolean isEndFinal =
+                drain.isEndFinal() || haveAllFinished || end >= version.span().to() || (haveAllStopped && !needsFence);
+        DrainEntry next = new DrainEntry(drain.queryId(), end, isEndFinal, needsFence && !isEndFinal);
+        if (isEndFinal && haveAllStopped && outputs.stream().allMatch(output -> isDurable(version, output, end))) {
             transaction.delete(DrainEntry.KIND, drain.toName());
         } else if (!next.equals(drain)) {
             transaction.put(DrainEntry.KIND, drain.toName(), next);

@@ -7,7 +7,9 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
@@ -69,6 +71,25 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
                 .reduce(outputLimit, Math::max);
     }
 
+    void putResolution(CatalogDraft draft) {
+        tables.forEach(
+                table -> draft.putEntry(TableEntry.KIND, table.definition().name(), table));
+    }
+
+    /** Resolves the fence without any other change, and then fails with {@code error}. */
+    static <T> CompletableFuture<T> abandonFence(
+            Catalog catalog, CatalogSnapshot snapshot, QueryEntry query, Throwable error) {
+        Transaction transaction = Transaction.create();
+        for (TableEntry table : listResolvedTables(snapshot, query)) {
+            transaction.requireUnchanged(
+                    snapshot, TableEntry.KIND, table.definition().name());
+            transaction.put(TableEntry.KIND, table.definition().name(), table);
+        }
+        return catalog.submit(transaction).handle((_, _) -> {
+            throw Futures.unwrapError(error);
+        });
+    }
+
     private TableFence getFence(QueryEntry query, int scan) {
         return Objects.requireNonNull(
                 fencesByTable.get(query.plan().scans().get(scan).table()));
@@ -80,7 +101,8 @@ record QueryFence(List<TableEntry> tables, Map<String, TableFence> fencesByTable
                 .filter(scan -> !query.plan().readsVersions(new QueryPlan.StageInput(true, scan)));
     }
 
-    private OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query) {
+    /** Returns the time that the query's stable output cannot have passed, or none if all of its streams are closed. */
+    OptionalLong findOutputLimit(CatalogSnapshot snapshot, QueryEntry query) {
         QueryStreams streams = QueryStreams.find(snapshot, query);
         return streamFencedScans(query)
                 .boxed()

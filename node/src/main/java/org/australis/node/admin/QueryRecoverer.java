@@ -10,6 +10,7 @@ import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.ReplacementEntry;
+import org.australis.catalog.metadata.VersionSpan;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
@@ -131,7 +132,8 @@ public final class QueryRecoverer {
                 version.retentionNanos(),
                 false,
                 version.scans(),
-                removeAddedReplicas(draft.getSnapshot(), version).stages());
+                removeAddedReplicas(draft.getSnapshot(), version).stages(),
+                new VersionSpan("", Timestamps.BEGINNING, Timestamps.BEGINNING, Timestamps.END, true));
     }
 
     /** Returns the version without the extra replicas of its unfinished replacements. */

@@ -1,10 +1,11 @@
 package org.australis.node.admin;
 
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
-import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.TableEntry;
@@ -12,6 +13,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.streams.PartitionCaller;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.sql.statement.Statement;
 import org.australis.transport.Endpoint;
 
@@ -20,8 +22,14 @@ final class QueryReplacer {
     private final Endpoint endpoint;
     private final Catalog catalog;
     private final PartitionCaller caller;
+    private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
 
-    QueryReplacer(Endpoint endpoint, Catalog catalog) {
+    /** {@code statusFetcher} returns the fragments of a node. */
+    QueryReplacer(
+            Endpoint endpoint,
+            Catalog catalog,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
+        this.statusFetcher = statusFetcher;
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.caller = new PartitionCaller(endpoint, catalog);
@@ -30,27 +38,53 @@ final class QueryReplacer {
     /** Returns the statement's message. Planning comes first, since a fence delays all stable output of its tables. */
     CompletableFuture<String> replaceQuery(
             Statement.CreateQuery statement, QueryEntry oldVersion, CatalogDraft draft, Set<String> unreachableNodes) {
-        CatalogSnapshot snapshot = draft.getSnapshot();
-        // A failed version whose record has a known end needs no fence, and is continued without a gap.
-        long recordEnd = QueryFailures.read(snapshot, oldVersion).findRecordEnd();
+
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
                 .thenCompose(candidate -> Futures.prefixError(
-                        recordEnd != Timestamps.END
-                                ? endpoint.scheduler()
-                                        .offload(() ->
-                                                VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd))
-                                : QueryFence.commitFence(caller, snapshot, oldVersion)
-                                        .thenCompose(fence -> endpoint.scheduler()
-                                                .offload(() -> resolveFence(draft, oldVersion, candidate, fence)))
-                                        .exceptionallyCompose(error -> abandonFence(snapshot, oldVersion, error)),
+                        findRecordEnd(draft.getSnapshot(), oldVersion)
+                                .thenCompose(recordEnd -> putVersions(draft, oldVersion, candidate, recordEnd)),
                         statement.position().toString()))
                 .thenApply(boundary -> {
                     // The old version runs again up to the boundary, which makes its record durable.
                     draft.deleteFailures(oldVersion);
                     return "replaced query " + oldVersion.name() + " at " + Timestamps.format(boundary);
                 });
+    }
+
+    /**
+     * Returns the end of a failed version's record, or {@code Timestamps.END} if it is unknown. The last stage knows it best:
+     * another fragment may be unable to reach the frontier of the failed one.
+     */
+    private CompletableFuture<Long> findRecordEnd(CatalogSnapshot snapshot, QueryEntry version) {
+        QueryFailures failures = QueryFailures.read(snapshot, version);
+        if (failures.findQueryFailure() == null) {
+            return CompletableFuture.completedFuture(Timestamps.END);
+        }
+        return RecordReplicas.fetchStatuses(version, statusFetcher)
+                .thenApply(outputs -> outputs.stream()
+                                        .filter(output -> output.hasStopped() && output.frontierFinal())
+                                        .count()
+                                == version.listOutputNodes().size()
+                        ? outputs.stream()
+                                .mapToLong(FragmentStatus::stableFrontier)
+                                .reduce(version.computeRecordStart(), Math::max)
+                        : failures.findRecordEnd());
+    }
+
+    /** A failed version with a known {@code recordEnd} needs no fence, and is continued without a gap. */
+    private CompletableFuture<Long> putVersions(
+            CatalogDraft draft, QueryEntry oldVersion, QueryEntry candidate, long recordEnd) {
+        if (recordEnd != Timestamps.END) {
+            return endpoint.scheduler()
+                    .offload(() -> VersionPlanner.putVersions(draft, oldVersion, candidate, recordEnd));
+        }
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        return QueryFence.commitFence(caller, snapshot, oldVersion)
+                .thenCompose(
+                        fence -> endpoint.scheduler().offload(() -> resolveFence(draft, oldVersion, candidate, fence)))
+                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, oldVersion, error));
     }
 
     private static long resolveFence(
@@ -72,9 +106,7 @@ final class QueryReplacer {
                     oldVersion,
                     "one of its inputs has no stream, so its record cannot reach " + Timestamps.format(boundary));
         }
-        fence.tables()
-                .forEach(table ->
-                        draft.putEntry(TableEntry.KIND, table.definition().name(), table));
+        fence.putResolution(draft);
         oldVersion.plan().scans().forEach(scan -> draft.requireUnchanged(TableEntry.KIND, scan.table()));
         return boundary;
     }
@@ -84,18 +116,5 @@ final class QueryReplacer {
                 AustralisException.Code.CONFLICT,
                 "query " + query.name() + " cannot be replaced: " + cause + "; use another name, or DROP QUERY "
                         + query.name() + " PURGE");
-    }
-
-    /** Resolves the fence without a new version, and then fails with {@code error}. */
-    private CompletableFuture<Long> abandonFence(CatalogSnapshot snapshot, QueryEntry query, Throwable error) {
-        Transaction transaction = Transaction.create();
-        for (TableEntry table : QueryFence.listResolvedTables(snapshot, query)) {
-            transaction.requireUnchanged(
-                    snapshot, TableEntry.KIND, table.definition().name());
-            transaction.put(TableEntry.KIND, table.definition().name(), table);
-        }
-        return catalog.submit(transaction).handle((_, _) -> {
-            throw Futures.unwrapError(error);
-        });
     }
 }

@@ -5,7 +5,6 @@ import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -101,9 +100,8 @@ final class SchemaEditor {
             return "dropped query " + drop.name() + " and purged its record";
         }
         for (QueryEntry version : versions) {
-            if (!version.dropped()
-                    && QueryFailures.read(draft.getSnapshot(), version).findQueryFailure() == null) {
-                DrainEntry drain = new DrainEntry(version.id(), Timestamps.BEGINNING, false);
+            if (!version.dropped()) {
+                DrainEntry drain = new DrainEntry(version.id(), Timestamps.BEGINNING, false, false);
                 draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
             }
             draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());

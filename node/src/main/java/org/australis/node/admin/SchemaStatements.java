@@ -4,12 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.config.ClusterConfig;
 import org.australis.ingest.StreamAdministration;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.sql.statement.StartOption;
 import org.australis.sql.statement.Statement;
 import org.australis.transport.Endpoint;
@@ -26,15 +28,20 @@ final class SchemaStatements {
     private final StreamAdministration streams;
     private final QueryReplacer replacer;
 
-    SchemaStatements(Endpoint endpoint, Catalog catalog, DraftCommitter committer, StreamAdministration streams) {
+    SchemaStatements(
+            Endpoint endpoint,
+            Catalog catalog,
+            DraftCommitter committer,
+            StreamAdministration streams,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.committer = committer;
         this.streams = streams;
-        this.replacer = new QueryReplacer(endpoint, catalog);
+        this.replacer = new QueryReplacer(endpoint, catalog, statusFetcher);
     }
 
     /** Commits the statements up to the first error, and then fails with that error. */
-    CompletableFuture<List<StatementResult>> executeStatements(List<Statement> statements) {
+    CompletableFuture<List<StatementResult>> executeStatements(List<Statement> statements, ScriptGuard guard) {
         List<StartOption> starts = statements.stream()
                 .filter(Statement.CreateQuery.class::isInstance)
                 .map(statement -> ((Statement.CreateQuery) statement).options().start())
@@ -45,8 +52,7 @@ final class SchemaStatements {
                         .findUnreachableNodes(endpoint.config().nodes().stream()
                                 .map(ClusterConfig.Node::name)
                                 .toList());
-        return committer
-                .commitDraft(draft -> {
+        return guard.commitDraft(committer, statements, draft -> {
                     if (statements.getFirst() instanceof Statement.CreateQuery query && query.orReplace()) {
                         QueryEntry existing = draft.getSnapshot().find(QueryEntry.KIND, query.name());
                         if (existing != null && !existing.dropped()) {

@@ -15,6 +15,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.StreamAdministration;
 import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.sql.statement.Statement;
 import org.australis.transport.Endpoint;
 
@@ -38,12 +39,17 @@ final class ScriptRunner {
     private final StreamStatements streamStatements;
     private final long measurementDeadlineNanos;
 
-    ScriptRunner(Endpoint endpoint, ReplicatedCatalog catalog, DraftCommitter committer, StreamAdministration streams) {
+    ScriptRunner(
+            Endpoint endpoint,
+            ReplicatedCatalog catalog,
+            DraftCommitter committer,
+            StreamAdministration streams,
+            Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.endpoint = endpoint;
         this.catalog = catalog;
         this.listingAdmission = new ListingAdmission(catalog, "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
-        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams);
+        this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams, statusFetcher);
         this.streamStatements = new StreamStatements(endpoint.config(), streams);
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
     }
@@ -55,25 +61,34 @@ final class ScriptRunner {
                 || statement instanceof Statement.ExplainSelect;
     }
 
-    CompletableFuture<SqlResponse> runScript(List<Statement> statements) {
+    CompletableFuture<SqlResponse> runScript(List<Statement> statements, ScriptGuard guard) {
         if (statements.stream().filter(ScriptRunner::isSchemaChange).count() > MAX_SCHEMA_CHANGE_COUNT) {
             return CompletableFuture.failedFuture(new AustralisException(
                     AustralisException.Code.LIMIT_EXCEEDED,
                     "a script has at most " + MAX_SCHEMA_CHANGE_COUNT + " statements on tables, views and queries"));
         }
         return statements.stream().anyMatch(Statement.Show.class::isInstance)
-                ? listingAdmission.runRequest(() -> runStatements(statements))
-                : runStatements(statements);
+                ? listingAdmission.runRequest(() -> runStatements(statements, guard))
+                : runStatements(statements, guard);
     }
 
-    private CompletableFuture<SqlResponse> runStatements(List<Statement> statements) {
-        CompletableFuture<SqlResponse> response = new CompletableFuture<>();
-        runFrom(statements, new ArrayList<>(), 0, response);
-        return response;
+    private CompletableFuture<SqlResponse> runStatements(List<Statement> statements, ScriptGuard guard) {
+        CompletableFuture<?> baseline = statements.stream().anyMatch(ScriptGuard::changesExistingEntry)
+                ? catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS).thenAccept(snapshot -> {
+                    guard.requireRecentArrival();
+                    guard.recordTargets(statements, snapshot);
+                })
+                : CompletableFuture.completedFuture(true);
+        return baseline.thenCompose(_ -> {
+            CompletableFuture<SqlResponse> response = new CompletableFuture<>();
+            runFrom(statements, guard, new ArrayList<>(), 0, response);
+            return response;
+        });
     }
 
     private void runFrom(
             List<Statement> statements,
+            ScriptGuard guard,
             List<StatementResult> results,
             long resultBytes,
             CompletableFuture<SqlResponse> response) {
@@ -97,12 +112,13 @@ final class ScriptRunner {
         }
         List<Statement> group = statements.subList(0, groupSize);
         Futures.addCallbacks(
-                awaitMeasurements(group).thenCompose(ready -> runGroup(group)),
+                awaitMeasurements(group).thenCompose(ready -> runGroup(group, guard)),
                 groupResults -> {
                     results.addAll(groupResults);
                     endpoint.scheduler()
                             .execute(() -> runFrom(
                                     statements.subList(group.size(), statements.size()),
+                                    guard,
                                     results,
                                     resultBytes + StatementResults.estimateBytes(groupResults),
                                     response));
@@ -113,7 +129,7 @@ final class ScriptRunner {
                                 : error));
     }
 
-    private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group) {
+    private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group, ScriptGuard guard) {
         return switch (group.getFirst()) {
             case Statement.CreateStream _ ->
                 catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
@@ -138,7 +154,7 @@ final class ScriptRunner {
                 readCatalog(snapshot -> StatementResults.createPlan(
                         new QueryCreator(new CatalogDraft(snapshot), endpoint.config(), Set.of())
                                 .explainSelect(explain)));
-            default -> schemaStatements.executeStatements(group);
+            default -> schemaStatements.executeStatements(group, guard);
         };
     }
 

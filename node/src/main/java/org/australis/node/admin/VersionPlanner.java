@@ -12,6 +12,7 @@ import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
+import org.australis.engine.plan.StartEffects;
 
 /** Chooses where a query's new version takes over, and how far back it reads so that no window is cut at the boundary. */
 final class VersionPlanner {
@@ -51,15 +52,24 @@ final class VersionPlanner {
                         false,
                         candidate.scans(),
                         candidate.stages(),
-                        new VersionSpan(replaced.name(), inputFrom, boundary, Timestamps.END)));
+                        new VersionSpan(
+                                replaced.name(),
+                                inputFrom,
+                                boundary,
+                                Timestamps.END,
+                                candidate.span().isRecomputed())));
         renameReferences(draft, replaced);
         return boundary;
     }
 
     /** Returns the earliest time at which {@code plan} can take over if its input allows {@code earliestStart}. */
     static long computeEarliestBoundary(QueryEntry oldVersion, QueryPlan plan, long earliestStart) {
-        if (earliestStart <= oldVersion.start() || hasUnboundedLookback(plan)) {
-            return Math.max(oldVersion.start(), earliestStart);
+        if (earliestStart <= oldVersion.start()) {
+            return oldVersion.start();
+        }
+        if (hasUnboundedLookback(plan)) {
+            // The new version starts at earliestStart, and so omits the windows that begin before it.
+            return Timestamps.add(earliestStart, StartEffects.computeDuration(plan));
         }
         // The old version continues until every open window lies within the input that the new one can read.
         return Math.max(

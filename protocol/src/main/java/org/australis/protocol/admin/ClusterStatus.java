@@ -129,10 +129,11 @@ public record ClusterStatus(
     /**
      * One replica of a fragment.
      *
-     * @param checkpointTime the time up to which its state and output are durable
+     * @param checkpointTime the time up to which its output is durable, and its state too unless it has stopped
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
      * @param finished whether it will never read input again
+     * @param frontierFinal whether it has all stable output that an earlier run or an evicted peer may have delivered
      * @param correction null unless the replica is correcting
      */
     public record FragmentStatus(
@@ -149,5 +150,14 @@ public record ClusterStatus(
             long errorCount,
             String failure,
             boolean finished,
-            @Nullable Correction correction) {}
+            boolean frontierFinal,
+            @Nullable Correction correction) {
+        /** The {@code failure} of a replica that cannot compute what it lacks. */
+        public static final String TRIMMED_INPUT =
+                "input that this replica needs has been trimmed; it is waiting to copy a peer";
+
+        public boolean hasStopped() {
+            return !failure.isEmpty() && !failure.equals(TRIMMED_INPUT);
+        }
+    }
 }

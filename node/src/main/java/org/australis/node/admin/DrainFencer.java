@@ -1,0 +1,133 @@
+package org.australis.node.admin;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
+import org.australis.catalog.metadata.DrainEntry;
+import org.australis.catalog.metadata.PartitionEntry;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.placement.NodeProbe;
+import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.streams.PartitionCaller;
+import org.australis.transport.Endpoint;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the record of a dropped query at a fence, if its replicas cannot tell how much was delivered. No replica has passed the
+ * fence, and none will without learning of that end. See journal/K3-dropped-record-end.md.
+ */
+public final class DrainFencer {
+    private static final Logger LOG = LoggerFactory.getLogger(DrainFencer.class);
+    private static final long PROBE_PERIOD_NANOS = 3 * Timestamps.SECOND;
+    /** A fence that cannot commit delays the stable output of other queries, so the attempts back off exponentially. */
+    private static final long MIN_BACKOFF_NANOS = 15 * Timestamps.SECOND;
+
+    private static final long MAX_BACKOFF_NANOS = 600 * Timestamps.SECOND;
+
+    private final Scheduler scheduler;
+    private final ReplicatedCatalog catalog;
+    private final DraftCommitter committer;
+    private final PartitionCaller caller;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private int roundCount;
+    private boolean isRunning;
+
+    public DrainFencer(Endpoint endpoint, ReplicatedCatalog catalog) {
+        this.catalog = catalog;
+        scheduler = endpoint.scheduler();
+        committer = new DraftCommitter(catalog, scheduler);
+        caller = new PartitionCaller(endpoint, catalog);
+    }
+
+    /** Starts the fencer. Every voter runs one. */
+    public void start() {
+        catalog.addListener(_ -> runRound());
+        runRound();
+    }
+
+    /** One round serves all pending versions that read the same tables. */
+    private void runRound() {
+        if (isRunning) {
+            return;
+        }
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        List<List<String>> tableLists = listPendingVersions(snapshot).stream()
+                .map(version -> listTableNames(snapshot, version))
+                .distinct()
+                .toList();
+        if (tableLists.isEmpty()) {
+            return;
+        }
+        isRunning = true;
+        List<String> tableNames = tableLists.get(Math.floorMod(roundCount++, tableLists.size()));
+        List<PartitionEntry> partitions = snapshot.list(PartitionEntry.KIND).stream()
+                .filter(partition -> tableNames.contains(partition.id().table()))
+                .toList();
+        Futures.addCallbacks(
+                caller.describePartitions(partitions, false, NodeProbe.TIMEOUT_NANOS)
+                        .thenCompose(descriptions -> descriptions.size() < partitions.size()
+                                ? CompletableFuture.completedFuture(false)
+                                : committer.commitDraft(draft -> fenceVersions(draft, tableNames))),
+                _ -> {
+                    backoffNanos = MIN_BACKOFF_NANOS;
+                    scheduler.schedule(PROBE_PERIOD_NANOS, this::finishRound);
+                },
+                error -> {
+                    LOG.warn("Cannot fence the dropped queries of {}: {}", tableNames, error.getMessage());
+                    scheduler.schedule(backoffNanos, this::finishRound);
+                    backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+                });
+    }
+
+    private void finishRound() {
+        isRunning = false;
+        runRound();
+    }
+
+    private CompletableFuture<Boolean> fenceVersions(CatalogDraft draft, List<String> tableNames) {
+        CatalogSnapshot snapshot = draft.getSnapshot();
+        List<QueryEntry> versions = listPendingVersions(snapshot).stream()
+                .filter(version -> listTableNames(snapshot, version).equals(tableNames))
+                .toList();
+        if (versions.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return QueryFence.commitFence(caller, snapshot, versions.getFirst())
+                .thenCompose(fence -> scheduler.offload(() -> {
+                    for (QueryEntry version : versions) {
+                        DrainEntry drain = Objects.requireNonNull(DrainEntry.find(snapshot, version));
+                        long limit = QueryFence.hasEmptyScan(snapshot, version)
+                                ? Timestamps.BEGINNING
+                                : fence.findOutputLimit(snapshot, version).orElse(Timestamps.END);
+                        draft.putEntry(
+                                DrainEntry.KIND,
+                                drain.toName(),
+                                new DrainEntry(version.id(), Math.max(drain.end(), limit), true, false));
+                    }
+                    fence.putResolution(draft);
+                    return true;
+                }))
+                .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, versions.getFirst(), error));
+    }
+
+    private static List<String> listTableNames(CatalogSnapshot snapshot, QueryEntry version) {
+        return QueryFence.listResolvedTables(snapshot, version).stream()
+                .map(table -> table.definition().name())
+                .sorted()
+                .toList();
+    }
+
+    private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {
+        return snapshot.list(QueryEntry.KIND).stream()
+                .filter(version -> {
+                    DrainEntry drain = DrainEntry.find(snapshot, version);
+                    return drain != null && drain.needsFence();
+                })
+                .toList();
+    }
+}

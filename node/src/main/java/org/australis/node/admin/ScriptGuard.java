@@ -1,0 +1,128 @@
+package org.australis.node.admin;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.TableIdentityEntry;
+import org.australis.catalog.metadata.ViewEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.io.Clock;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.Durations;
+import org.australis.sql.statement.Statement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds the statements of one script to the tables, views and queries that their names had when it arrived. A script can be
+ * delayed until long after its client has given up, and must not then change what a later script has created.
+ */
+final class ScriptGuard {
+    /** Less than the time for which the caller of a silent node waits. */
+    private static final long START_TIMEOUT_NANOS = 25 * Timestamps.SECOND;
+
+    private record Target(CatalogKind<?> kind, String name) {}
+
+    private record EditResult<T>(T value, CatalogSnapshot snapshot) {}
+
+    private final Clock clock;
+    private final long arrivalNanos;
+    private final Map<Target, List<Object>> identitiesByTarget = new HashMap<>();
+
+    ScriptGuard(Clock clock) {
+        this.clock = clock;
+        arrivalNanos = clock.monotonicNanos();
+    }
+
+    static boolean changesExistingEntry(Statement statement) {
+        return switch (statement) {
+            case Statement.CreateQuery query -> query.orReplace();
+            case Statement.CreateTable _ -> false;
+            case Statement.CreateView _ -> false;
+            default -> findTarget(statement) != null;
+        };
+    }
+
+    /** Throws UNAVAILABLE if the present catalog may contain changes that were made after the client gave up. */
+    void requireRecentArrival() {
+        if (clock.monotonicNanos() - arrivalNanos > START_TIMEOUT_NANOS) {
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE,
+                    "the script did not start within " + Durations.formatDuration(START_TIMEOUT_NANOS)
+                            + "; nothing was changed");
+        }
+    }
+
+    void recordTargets(List<Statement> statements, CatalogSnapshot snapshot) {
+        for (Statement statement : statements) {
+            Target target = findTarget(statement);
+            if (target != null) {
+                identitiesByTarget.put(target, findIdentity(snapshot, target));
+            }
+        }
+    }
+
+    /** As {@link DraftCommitter#commitDraft}, but fails with CONFLICT if another script has changed a target of {@code statements}. */
+    <T> CompletableFuture<T> commitDraft(
+            DraftCommitter committer, List<Statement> statements, Function<CatalogDraft, CompletableFuture<T>> editor) {
+        return committer
+                .commitDraft(draft -> {
+                    statements.forEach(statement -> requireSameTarget(statement, draft.getSnapshot()));
+                    return editor.apply(draft).thenApply(value -> new EditResult<>(value, draft.getSnapshot()));
+                })
+                .thenApply(result -> {
+                    recordTargets(statements, result.snapshot());
+                    return result.value();
+                });
+    }
+
+    private void requireSameTarget(Statement statement, CatalogSnapshot snapshot) {
+        Target target = findTarget(statement);
+        if (target == null || !changesExistingEntry(statement)) {
+            return;
+        }
+        List<Object> identity = findIdentity(snapshot, target);
+        if (!identity.isEmpty() && !identity.equals(identitiesByTarget.get(target))) {
+            throw statement
+                    .position()
+                    .createError(
+                            AustralisException.Code.CONFLICT,
+                            target.kind().prefix() + " '" + target.name()
+                                    + "' has changed since this script arrived; the statement was not run");
+        }
+    }
+
+    /** Returns an empty list if there is no such entry. */
+    private static List<Object> findIdentity(CatalogSnapshot snapshot, Target target) {
+        Object entry = snapshot.find(target.kind(), target.name());
+        if (entry == null) {
+            return List.of();
+        }
+        return switch (entry) {
+            case QueryEntry query -> List.of(query.id());
+            case TableEntry table ->
+                List.of(table.definition(), TableIdentityEntry.findCreationTime(snapshot, target.name()));
+            default -> List.of(entry);
+        };
+    }
+
+    private static @Nullable Target findTarget(Statement statement) {
+        return switch (statement) {
+            case Statement.CreateQuery create -> new Target(QueryEntry.KIND, create.name());
+            case Statement.ResumeQuery resume -> new Target(QueryEntry.KIND, resume.name());
+            case Statement.DropQuery drop -> new Target(QueryEntry.KIND, drop.name());
+            case Statement.CreateTable create ->
+                new Target(TableEntry.KIND, create.definition().name());
+            case Statement.AlterTable alter -> new Target(TableEntry.KIND, alter.table());
+            case Statement.DropTable drop -> new Target(TableEntry.KIND, drop.name());
+            case Statement.CreateView create -> new Target(ViewEntry.KIND, create.name());
+            case Statement.DropView drop -> new Target(ViewEntry.KIND, drop.name());
+            default -> null;
+        };
+    }
+}

@@ -1,0 +1,48 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.MILLISECOND;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.concurrent.CompletableFuture;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.protocol.admin.AdminMethods;
+import org.australis.transport.Endpoint;
+import org.australis.transport.rpc.RemoteScript;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pauses the coordinator at different steps of a script, and resumes it after a later script has created another query. */
+class DelayedScriptTest {
+    private static final String NEWER_SELECT = "SELECT 2 * amount AS amount FROM readings";
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP QUERY q PURGE; CREATE QUERY q", "CREATE OR REPLACE QUERY q"})
+    void resumedCoordinatorDoesNotChangeANewerQuery(String scriptPrefix) {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 0);
+        script.createStream(ScriptedCluster.READINGS, 3);
+        script.cluster.executeSql("CREATE QUERY q AS SELECT amount FROM readings");
+        String coordinator = script.cluster.getConfig().catalogVoters().getFirst();
+        Endpoint oldClient = script.cluster.createClient("old-client", "r1");
+        Endpoint newClient = script.cluster.createClient("new-client", "r3");
+        for (long delayNanos = 10 * MILLISECOND; delayNanos < SECOND; delayNanos *= 2) {
+            CompletableFuture<?> oldScript = RemoteScript.execute(
+                    oldClient, coordinator, AdminMethods.EXECUTE_SQL, scriptPrefix + " AS SELECT amount FROM readings");
+            script.world.runFor(delayNanos);
+            script.world.getProcess(coordinator).pause();
+            script.world.runFor(45 * SECOND);
+            assertThat(oldScript).isDone();
+            script.cluster.await(RemoteScript.execute(
+                    newClient,
+                    script.listNodeNames().getLast(),
+                    AdminMethods.EXECUTE_SQL,
+                    scriptPrefix + " AS " + NEWER_SELECT));
+            script.world.getProcess(coordinator).resume();
+            script.world.runFor(30 * SECOND);
+
+            assertThat(script.cluster.getCatalog().get(QueryEntry.KIND, "q").sql())
+                    .as("pause after %d ns", delayNanos)
+                    .contains(NEWER_SELECT);
+        }
+    }
+}

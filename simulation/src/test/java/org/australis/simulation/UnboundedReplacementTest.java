@@ -1,0 +1,31 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import org.junit.jupiter.api.Test;
+
+/** Replaces a query with an unbounded lookback whose new version cannot read all of the old one's input. */
+class UnboundedReplacementTest {
+    private static final String THROTTLED_COUNTS = """
+            WITH kept AS (SELECT ts FROM TABLE(THROTTLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '0.5' SECOND)))
+            SELECT COUNT(*) AS row_count
+            FROM TABLE(TUMBLE(TABLE kept, DESCRIPTOR(ts), INTERVAL '10' SECOND)) GROUP BY window_start, window_end""";
+
+    @Test
+    void windowThatIsOpenAtTheStartOfTheReplacementIsComplete() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        RecordReader reader = script.createQuery("q", "replicas = 2", THROTTLED_COUNTS);
+        for (int second = 0; second < 40; second++) {
+            script.sendSecond(1, second);
+            script.world.runFor(SECOND);
+            if (second == 15) {
+                script.cluster.executeSql(
+                        "CREATE OR REPLACE QUERY q WITH (start = '1970-01-01T00:00:13Z') AS " + THROTTLED_COUNTS);
+            }
+        }
+        script.waitUntilStable(reader, 40);
+
+        assertThat(reader.formatStableValues()).containsExactly("[10]", "[10]", "[10]", "[10]");
+    }
+}
