@@ -20,6 +20,7 @@ final class CheckpointWriter {
     private final Endpoint endpoint;
     private final ReplicaStore store;
     private final ConsumerCheckpoints consumerCheckpoints;
+    private final ReaderLeases readerLeases;
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
     private final RetentionClock retentionClock = new RetentionClock();
@@ -32,12 +33,14 @@ final class CheckpointWriter {
             Endpoint endpoint,
             ReplicaStore store,
             ConsumerCheckpoints consumerCheckpoints,
+            ReaderLeases readerLeases,
             DeployedQuery query,
             QueryPlan.StageInput step,
             long savedCursor) {
         this.endpoint = endpoint;
         this.store = store;
         this.consumerCheckpoints = consumerCheckpoints;
+        this.readerLeases = readerLeases;
         this.query = query;
         this.step = step;
         this.savedCursor = savedCursor;
@@ -114,6 +117,12 @@ final class CheckpointWriter {
         if (consumerStage >= 0) {
             return consumerCheckpoints.findOldest(query, consumerStage, partition);
         }
+        return Math.min(
+                findRetentionStart(cursor),
+                readerLeases.findOldestPosition(query.getEntry().id()));
+    }
+
+    private long findRetentionStart(long cursor) {
         return cursor == Timestamps.END
                 ? Timestamps.BEGINNING
                 : Timestamps.subtract(

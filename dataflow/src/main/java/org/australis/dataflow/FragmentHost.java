@@ -29,6 +29,7 @@ import org.australis.dataflow.lane.WorkMeter;
 import org.australis.dataflow.scan.ScanHost;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.LocalPartitions;
+import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Service;
@@ -47,6 +48,7 @@ public final class FragmentHost {
     private final StepResources resources;
     private final ScanHost scans;
     private final ConsumerCheckpoints consumerCheckpoints = new ConsumerCheckpoints();
+    private final ReaderLeases readerLeases;
     private final IngestFloors ingestFloors;
     private final FailureRecorder failures;
     private final FirstRunTracker firstRuns = new FirstRunTracker();
@@ -68,6 +70,7 @@ public final class FragmentHost {
         this.endpoint = endpoint;
         this.lostRecordHandler = lostRecordHandler;
         this.catalog = catalog;
+        readerLeases = new ReaderLeases(endpoint.environment().clock());
         failures = new FailureRecorder(endpoint.name(), catalog);
         redoExchange = new RedoExchange(endpoint, replicas);
         resources = new StepResources(endpoint.scheduler());
@@ -88,6 +91,8 @@ public final class FragmentHost {
                 .register(
                         MeasuredLoad.MEASURE_LOAD,
                         _ -> CompletableFuture.completedFuture(meter.takeLoad(scans, replicas, queries)));
+        endpoint.rpc()
+                .register(AdminMethods.LEASE_RECORD, lease -> CompletableFuture.completedFuture(leaseRecord(lease)));
         catalog.addListener(this::applyCatalog);
         applyCatalog(catalog.getSnapshot());
         firstRuns.synchronizeCatalog(scheduler, catalog);
@@ -160,6 +165,15 @@ public final class FragmentHost {
             consumerCheckpoints.record(
                     new ConsumerCheckpoints.Report(new ConsumerCheckpoints.Replica(consumer, consumerNode), time));
         }
+    }
+
+    private boolean leaseRecord(AdminMethods.RecordLease lease) {
+        DeployedQuery query = queries.get(lease.queryId());
+        boolean mayHaveRetention = query == null || query.getEntry().retentionNanos() != Timestamps.END;
+        if (mayHaveRetention) {
+            readerLeases.renewLease(lease);
+        }
+        return mayHaveRetention;
     }
 
     private void applyCatalog(CatalogSnapshot snapshot) {
@@ -245,6 +259,7 @@ public final class FragmentHost {
                         failures,
                         lostRecordHandler,
                         consumerCheckpoints,
+                        readerLeases,
                         Objects.requireNonNull(queries.get(id.queryId())),
                         id,
                         firstRuns.recordStart(id));

@@ -1,9 +1,12 @@
 package org.australis.dataflow;
 
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.core.time.Span;
 
-/** Receives the damaged spans of a query's record that no replica has. */
+/** Receives the damaged spans of a query's record that no replica has. The caller repeats each request until the catalog shows it. */
 public interface LostRecordHandler {
-    /** Returns whether a later version serves, or will serve, the output of {@code version} from {@code time}. */
-    boolean requestRecomputation(QueryEntry version, long time);
+    /** Requests a repair of as much of {@code lostSpan} as possible, and returns whether that includes its start. */
+    boolean requestRepair(QueryEntry version, Span lostSpan);
+
+    void deleteRepair(QueryEntry repair);
 }

@@ -5,12 +5,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
+import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedMessage;
@@ -34,31 +35,37 @@ final class OutputRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(OutputRepairer.class);
     private static final long MAX_BUFFERED_BYTES = 1 << 20;
 
-    private record PeerOutput(String peer, int output) {}
+    /** A peer, or a replica of a {@link QueryEntry#isRepair repair}. */
+    private record Source(long queryId, String node, int output) {}
+
+    private record Candidate(Source source, Span span) {}
 
     private final Endpoint endpoint;
     private final FragmentId id;
     private final List<Feed> outputs;
     private final Supplier<List<String>> peerSupplier;
-    private final LongPredicate recomputer;
-    private final Map<PeerOutput, SpanSet> refusedSpans = new HashMap<>();
+    private final DeployedQuery query;
+    private final LostRecordHandler lostRecordHandler;
+    private final Map<Source, SpanSet> refusedSpans = new HashMap<>();
+    private List<Long> repairIds = List.of();
     private @Nullable Fetch fetch;
     private int attemptCount;
     private int scrubCount;
     private long nextAttemptNanos;
 
-    /** {@code recomputer} requests the recomputation of the output from a time, and returns whether that is possible. */
     OutputRepairer(
             Endpoint endpoint,
+            DeployedQuery query,
             FragmentId id,
             List<Feed> outputs,
             Supplier<List<String>> peerSupplier,
-            LongPredicate recomputer) {
+            LostRecordHandler lostRecordHandler) {
         this.endpoint = endpoint;
         this.id = id;
         this.outputs = outputs;
         this.peerSupplier = peerSupplier;
-        this.recomputer = recomputer;
+        this.query = query;
+        this.lostRecordHandler = lostRecordHandler;
     }
 
     /** Abandons a fetch that cannot connect, and starts one that is due. */
@@ -74,19 +81,48 @@ final class OutputRepairer {
         }
     }
 
-    /** Verifies the next few blocks of one output. */
+    /** Verifies the next few blocks of one output, and deletes the repairs that have been copied. */
     void scrubOutput() {
         outputs.get(Math.floorMod(scrubCount++, outputs.size())).scrubNextBlocks();
+        Feed feed = outputs.getFirst();
+        for (QueryEntry repair : listRepairs()) {
+            if (feed.getStableFrontier() >= repair.span().to()
+                    && feed.findDamagedSpans(repair.span().from(), repair.span().to())
+                            .isEmpty()) {
+                lostRecordHandler.deleteRepair(repair);
+            }
+        }
     }
 
     /** Returns whether no peer has the damaged span of {@code output} at {@code time}, and it cannot be recomputed. */
     boolean isLost(int output, long time) {
-        return isRefusedByAllPeers(output, time) && !recomputer.test(time);
+        Span lostSpan = findRefusedPrefix(
+                output,
+                outputs.get(output).findDamagedSpans(time, Timestamps.END).getFirst());
+        return lostSpan != null
+                && listRepairCandidates(new Span(time, time + 1)).isEmpty()
+                && !requestRepair(lostSpan);
     }
 
-    private boolean isRefusedByAllPeers(int output, long time) {
-        return peerSupplier.get().stream()
-                .allMatch(peer -> getRefusedSpans(peer, output).contains(time, time + 1));
+    /** Returns the first part of {@code damage} if every peer lacks it; otherwise null. */
+    private @Nullable Span findRefusedPrefix(int output, Span damage) {
+        long end = peerSupplier.get().stream()
+                .mapToLong(peer ->
+                        getRefusedSpans(new Source(id.queryId(), peer, output)).findContiguousEnd(damage.from()))
+                .reduce(damage.to(), Math::min);
+        return end > damage.from() ? new Span(damage.from(), end) : null;
+    }
+
+    private boolean requestRepair(Span lostSpan) {
+        return isRecord() && lostRecordHandler.requestRepair(query.getEntry(), lostSpan);
+    }
+
+    private boolean isRecord() {
+        return id.stage() == query.getEntry().stages().size() - 1;
+    }
+
+    private List<QueryEntry> listRepairs() {
+        return isRecord() ? query.listRepairs() : List.of();
     }
 
     void close() {
@@ -97,54 +133,83 @@ final class OutputRepairer {
     }
 
     private void startFetch() {
-        record Candidate(String peer, int output, Span span) {}
         List<Candidate> candidates = new ArrayList<>();
         for (int output = 0; output < outputs.size(); output++) {
             for (Span damage : outputs.get(output).findDamagedSpans(Timestamps.BEGINNING, Timestamps.END)) {
-                if (isRefusedByAllPeers(output, damage.from()) && recomputer.test(damage.from())) {
-                    continue;
+                expireRefusals();
+                Span lostSpan = findRefusedPrefix(output, damage);
+                if (lostSpan != null) {
+                    requestRepair(lostSpan);
                 }
                 for (String peer : peerSupplier.get()) {
-                    for (Span span : getRefusedSpans(peer, output).findGaps(damage.from(), damage.to())) {
-                        candidates.add(new Candidate(peer, output, span));
-                    }
+                    candidates.addAll(listCandidates(new Source(id.queryId(), peer, output), damage));
                 }
+                candidates.addAll(listRepairCandidates(damage));
             }
         }
         if (!candidates.isEmpty()) {
             Candidate candidate = candidates.get(Math.floorMod(attemptCount++, candidates.size()));
-            fetch = new Fetch(candidate.peer(), candidate.output(), candidate.span());
+            fetch = new Fetch(candidate.source(), candidate.span());
         }
     }
 
-    private SpanSet getRefusedSpans(String peer, int output) {
-        return refusedSpans.computeIfAbsent(new PeerOutput(peer, output), _ -> new SpanSet());
+    /** A repair is deleted when a peer has copied it, and that peer's refusal is then outdated. */
+    private void expireRefusals() {
+        List<Long> currentIds = listRepairs().stream().map(QueryEntry::id).toList();
+        if (!currentIds.containsAll(repairIds)) {
+            refusedSpans.clear();
+        }
+        repairIds = currentIds;
+    }
+
+    private List<Candidate> listRepairCandidates(Span damage) {
+        List<Candidate> candidates = new ArrayList<>();
+        for (QueryEntry repair : listRepairs()) {
+            long from = Math.max(damage.from(), repair.span().from());
+            long to = Math.min(damage.to(), repair.span().to());
+            if (from < to) {
+                repair.listOutputNodes()
+                        .forEach(node -> candidates.addAll(
+                                listCandidates(new Source(repair.id(), node, 0), new Span(from, to))));
+            }
+        }
+        return candidates;
+    }
+
+    private List<Candidate> listCandidates(Source source, Span span) {
+        return getRefusedSpans(source).findGaps(span.from(), span.to()).stream()
+                .map(gap -> new Candidate(source, gap))
+                .toList();
+    }
+
+    private SpanSet getRefusedSpans(Source source) {
+        return refusedSpans.computeIfAbsent(source, _ -> new SpanSet());
     }
 
     /** One request. It ends at the first span that the peer does not have as stable output. */
     private final class Fetch implements SessionHandler {
-        private final int output;
+        private final Source source;
         private final Span span;
         private final Session session;
         private final List<Segment> segments = new ArrayList<>();
         private long bufferedBytes;
         private long position;
 
-        Fetch(String peer, int output, Span span) {
-            this.output = output;
+        Fetch(Source source, Span span) {
+            this.source = source;
             this.span = span;
             position = span.from();
-            session = endpoint.messenger().connect(peer, Service.FEED, TrafficClass.BULK, this);
+            session = endpoint.messenger().connect(source.node(), Service.FEED, TrafficClass.BULK, this);
         }
 
         @Override
         public void onOpen(Session opened) {
-            FeedId feed = new FeedId.Stage(id.queryId(), id.stage(), id.partition(), output);
+            FeedId feed = new FeedId.Stage(source.queryId(), id.stage(), id.partition(), source.output());
             opened.send(new FeedRequest.Fetch(feed, span.from(), span.to())::write);
         }
 
         @Override
-        public void onMessage(Session source, WireReader reader) {
+        public void onMessage(Session sender, WireReader reader) {
             switch (FeedMessage.read(reader)) {
                 case FeedMessage.Data data
                 when data.segment().isStable() && data.segment().from() == position -> addSegment(data.segment());
@@ -179,7 +244,7 @@ final class OutputRepairer {
                     session.getPeerName(),
                     id,
                     Timestamps.format(position));
-            getRefusedSpans(session.getPeerName(), output).add(position, end);
+            getRefusedSpans(source).add(position, end);
             finish();
         }
 
@@ -189,7 +254,7 @@ final class OutputRepairer {
             }
             Span repairedSpan = new Span(segments.getFirst().from(), position);
             try {
-                outputs.get(output).repair(segments);
+                outputs.get(source.output()).repair(segments);
                 LOG.info("Repaired {} of {} from {}", repairedSpan, id, session.getPeerName());
             } catch (UncheckedIOException exception) {
                 LOG.warn("Cannot repair {} of {}: {}", repairedSpan, id, exception.getMessage());

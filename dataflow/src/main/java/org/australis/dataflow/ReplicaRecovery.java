@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica copies a peer: when it has no checkpoint, when the peer has redone a backlog for both, or when it
- * cannot compute what a peer may have, because its input has been trimmed or its query has failed or been dropped.
+ * cannot compute what a peer may have, because its input has been trimmed, it has failed, or its query has failed or been dropped.
  */
 final class ReplicaRecovery {
     static final long RETRY_NANOS = 500 * Timestamps.MILLISECOND;
@@ -39,9 +39,10 @@ final class ReplicaRecovery {
     }
 
     /** Advances the recovery. {@code redoPeer} is the result of {@link BacklogController#findCopySource}. */
-    void poll(StageReplica replica, long cursor, boolean isInputTrimmed, @Nullable String redoPeer) {
+    void poll(
+            StageReplica replica, long cursor, boolean hasStopped, boolean isInputTrimmed, @Nullable String redoPeer) {
         long now = endpoint.monotonicNanos();
-        boolean isQueryStopped = query.getEntry().dropped() || !query.isRunning();
+        boolean copiesPeriodically = hasStopped || query.getEntry().dropped() || !query.isRunning();
         if (!isInputTrimmed) {
             peersWithoutLaterState.clear();
         }
@@ -54,9 +55,9 @@ final class ReplicaRecovery {
                 }
                 download = null;
                 nextAttemptNanos =
-                        now + (remainingPeerCount == 0 && isQueryStopped ? STOPPED_RETRY_NANOS : RETRY_NANOS);
+                        now + (remainingPeerCount == 0 && copiesPeriodically ? STOPPED_RETRY_NANOS : RETRY_NANOS);
             }
-        } else if ((remainingPeerCount > 0 || isInputTrimmed || isQueryStopped || redoPeer != null)
+        } else if ((remainingPeerCount > 0 || isInputTrimmed || copiesPeriodically || redoPeer != null)
                 && now >= nextAttemptNanos) {
             List<String> peers = redoPeer != null ? List.of(redoPeer) : listPeers();
             if (!peers.isEmpty()) {

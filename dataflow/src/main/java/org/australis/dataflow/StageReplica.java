@@ -81,6 +81,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             FailureRecorder failures,
             LostRecordHandler lostRecordHandler,
             ConsumerCheckpoints consumerCheckpoints,
+            ReaderLeases readerLeases,
             DeployedQuery query,
             FragmentId id,
             boolean isFirstRun) {
@@ -103,16 +104,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         store = recovered.store();
         idleLane = createLane(checkpoint, !query.getEntry().dropped() && failures.findFailure(query, id) == null);
         output = new ReplicaOutput(endpoint, store.getOutputs(), checkpoint == null ? 0 : checkpoint.digest());
-        checkpoints =
-                new CheckpointWriter(endpoint, store, consumerCheckpoints, query, step, idleLane.getOutputFrontier());
+        checkpoints = new CheckpointWriter(
+                endpoint, store, consumerCheckpoints, readerLeases, query, step, idleLane.getOutputFrontier());
         recovery = new ReplicaRecovery(endpoint, query, id, checkpoint != null);
-        repairer = new OutputRepairer(
-                endpoint,
-                id,
-                store.getOutputs(),
-                recovery::listPeers,
-                time -> query.findConsumerStage(step) < 0
-                        && lostRecordHandler.requestRecomputation(query.getEntry(), time));
+        repairer = new OutputRepairer(endpoint, query, id, store.getOutputs(), recovery::listPeers, lostRecordHandler);
 
         // A replica claims to get input only once a producer has confirmed it.
         setStalledOn(describeOwnAbsence());
@@ -173,8 +168,13 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         recovery.poll(
                 this,
                 getStableFrontier(),
-                inputs != null && inputs.isTrimmed(),
+                !failure.isEmpty(),
+                inputs == null ? lacksReleasedOutput() : inputs.isTrimmed(),
                 backlog == null ? null : backlog.findCopySource());
+        if (inputs == null && lacksReleasedOutput() && recovery.hasNoPeerWithLaterState()) {
+            getOutputs().getFirst().skipDamagedSpan(query.findReleasedEnd());
+            getBroadcaster(0).announceStableFrontier(getLoggedFrontier());
+        }
         if ((inputs != null || unsavedCopy != null || isStateUsable())
                 && checkpoints.tryBeginSave(getStableFrontier())) {
             runWithStableState(this::saveCheckpoint);
@@ -270,6 +270,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 feed.getStableFrontier(),
                 feed.getLiveFrontier(),
                 inputs == null && unsavedCopy == null ? checkpoints.getDurableEnd() : checkpoints.getSavedCursor(),
+                feed.getRetainedFrom(),
                 stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
@@ -487,6 +488,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 getOutputs().stream().mapToLong(Feed::getStableFrontier).min().orElseThrow());
     }
 
+    private boolean lacksReleasedOutput() {
+        return getLoggedFrontier() < query.findReleasedEnd();
+    }
+
     private boolean isFrontierFinal() {
         return finality.isFinal(getLoggedFrontier());
     }
@@ -539,7 +544,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             finishComputing();
         }
         // A consumer that gets the reason from every replica expects no more output.
-        stop(describeDrop(), isFinished || (isFrontierFinal() && query.findConsumerStage(step) < 0));
+        stop(
+                describeDrop(),
+                isFinished ? !lacksReleasedOutput() : isFrontierFinal() && query.findConsumerStage(step) < 0);
         return true;
     }
 

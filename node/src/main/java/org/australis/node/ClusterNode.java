@@ -55,8 +55,8 @@ public final class ClusterNode {
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.ingest = new IngestService(endpoint, catalog, topology);
-        this.fragments = new FragmentHost(
-                endpoint, catalog, ingest, new RecordRecomputer(endpoint.scheduler(), catalog)::requestRecomputation);
+        this.fragments =
+                new FragmentHost(endpoint, catalog, ingest, new RecordRecomputer(endpoint.scheduler(), catalog));
     }
 
     /** Recovers the rest of the node's state and starts serving. Call it once. */
@@ -86,12 +86,7 @@ public final class ClusterNode {
         new AdminService(endpoint, catalog, streams, status::fetchFragmentStatuses).start();
         new ReplicaReplacer(endpoint, catalog, status::fetchFragmentStatuses).start();
         if (voter != null) {
-            new VersionCleaner(
-                            endpoint.scheduler(),
-                            endpoint.environment().clock(),
-                            catalog,
-                            status::fetchFragmentStatuses)
-                    .start();
+            new VersionCleaner(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
             new DrainFencer(endpoint, catalog).start();
             new QueryRecoverer(endpoint.scheduler(), catalog, status::fetchFragmentStatuses).start();
         }

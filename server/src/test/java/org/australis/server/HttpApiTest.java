@@ -194,6 +194,11 @@ class HttpApiTest {
                         "australis_relayed_links 0",
                         "australis_wan_sent_bytes_total",
                         "australis_heap_after_gc_bytes");
+
+        post("/v1/sql", "DROP QUERY e_bright");
+        // A listing synchronizes the catalog copy of its node.
+        send(createRequest(replica, "/v1/sql").POST(HttpRequest.BodyPublishers.ofString("SHOW QUERIES")));
+        assertThat(send(createRequest(replica, "/metrics")).body()).doesNotContain("query=\"e_bright\"");
     }
 
     @ParameterizedTest

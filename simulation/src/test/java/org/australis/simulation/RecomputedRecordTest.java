@@ -6,7 +6,9 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedDisk;
@@ -16,6 +18,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Damages the same block in every replica of a record whose input is retained. */
 class RecomputedRecordTest {
+    private static final String WINDOW_COUNTS = """
+                SELECT window_start AS ts, COUNT(*) AS row_count
+                FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_start, window_end""";
+
     private final ScriptedCluster script = new ScriptedCluster(
             1,
             new Topology(3, 2, 1),
@@ -45,28 +51,72 @@ class RecomputedRecordTest {
         assertRecordIsComplete(script.subscribe("q", BEGINNING));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void lostRecordOfADroppedOrReplacedVersionIsRecomputed(boolean isReplaced, boolean erasesRecord) {
+        createQuery(2);
+        sendSeconds(60);
+        List<String> replicas = script.cluster.listReplicas("q", -1);
+        script.cluster.executeSql(
+                isReplaced ? "CREATE OR REPLACE QUERY q AS " + WINDOW_COUNTS + " HAVING COUNT(*) > 2" : "DROP QUERY q");
+        script.world.runFor(15 * SECOND);
+        for (String node : replicas) {
+            if (erasesRecord) {
+                script.world.getProcess(node).getEnvironment().storage().delete("fragments");
+                script.world.getProcess(node).restart();
+            } else {
+                damageRecord(node, 0.5);
+            }
+        }
+
+        assertRecordReachesInput(script.subscribe("q", BEGINNING));
+        script.world.runFor(15 * SECOND);
+        assertThat(script.cluster.getCatalog().list(QueryEntry.KIND)).hasSize(isReplaced ? 2 : 1);
+    }
+
+    @Test
+    void lostFirstBlockIsAnErrorIfALaterStreamWouldChangeIt() {
+        createQuery(2);
+        sendSeconds(60);
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(15 * SECOND);
+        script.cluster.executeSql("CREATE STREAM '2' INTO readings WITH (region = 'r2', start = 'earliest')");
+        script.startSource(READINGS, 2);
+        script.commitSegment(2, 0, 60, new ScriptedCluster.Reading(0, 0));
+        damageRecord(0);
+        RecordReader reader = script.subscribe("q", BEGINNING);
+        script.world.runFor(20 * SECOND);
+
+        assertThat(reader.getStableRows()).isEmpty();
+        assertThat(reader.getFailure()).contains("has a gap");
+    }
+
     private void createQuery(int replicaCount) {
         script.createStream(READINGS, 1);
-        script.createQuery("q", "replicas = " + replicaCount, """
-                SELECT window_start AS ts, COUNT(*) AS row_count
-                FROM TABLE(TUMBLE(TABLE readings, DESCRIPTOR(ts), INTERVAL '2' SECOND)) GROUP BY window_start, window_end""");
+        script.createQuery("q", "replicas = " + replicaCount, WINDOW_COUNTS);
     }
 
     /** Flips one bit at {@code fraction} of the first file of each replica, after its first 64 bytes. */
     private void damageRecord(double fraction) {
-        for (String node : script.cluster.listReplicas("q", -1)) {
-            SimulatedDisk disk = script.world.getProcess(node).getDisk();
-            String path = disk.listFiles().stream()
-                    .filter(name -> name.startsWith("fragments/") && name.contains("/output-0/stable/"))
-                    .findFirst()
-                    .orElseThrow();
-            disk.corruptFile(path, Math.max(64, (long) (fraction * disk.getFileSize(path))));
-            script.world.getProcess(node).restart();
-        }
+        script.cluster.listReplicas("q", -1).forEach(node -> damageRecord(node, fraction));
+    }
+
+    private void damageRecord(String node, double fraction) {
+        SimulatedDisk disk = script.world.getProcess(node).getDisk();
+        String path = disk.listFiles().stream()
+                .filter(name -> name.startsWith("fragments/") && name.contains("/output-0/stable/"))
+                .findFirst()
+                .orElseThrow();
+        disk.corruptFile(path, Math.max(64, (long) (fraction * disk.getFileSize(path))));
+        script.world.getProcess(node).restart();
     }
 
     private void assertRecordIsComplete(RecordReader reader) {
         sendSeconds(10);
+        assertRecordReachesInput(reader);
+    }
+
+    private void assertRecordReachesInput(RecordReader reader) {
         script.waitUntilStable(reader, nextSecond);
         assertThat(reader.formatStableValues())
                 .isEqualTo(IntStream.range(0, nextSecond / 2)

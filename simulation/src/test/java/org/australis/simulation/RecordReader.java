@@ -19,6 +19,7 @@ import org.australis.transport.Endpoint;
 final class RecordReader implements QueryListener {
     private final List<Row> rows = new ArrayList<>();
     private final List<Row> tentativeRows = new ArrayList<>();
+    private final QuerySubscription subscription;
     private Schema schema = Schema.of();
     private long from = Timestamps.END;
     private long frontier = Timestamps.BEGINNING;
@@ -38,7 +39,11 @@ final class RecordReader implements QueryListener {
     }
 
     RecordReader(Endpoint endpoint, String query, long requestedFrom) {
-        new QuerySubscription(endpoint, query, requestedFrom, this);
+        subscription = new QuerySubscription(endpoint, query, requestedFrom, this);
+    }
+
+    QuerySubscription getSubscription() {
+        return subscription;
     }
 
     @Override

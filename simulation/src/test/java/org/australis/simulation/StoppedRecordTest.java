@@ -15,6 +15,7 @@ import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,20 @@ class StoppedRecordTest {
 
         assertRecordEndsAfter(deliveredRows, "memory quota");
         assertThat(script.showQueries().getFirst()).contains("failed");
+    }
+
+    @Test
+    void damagedBlockOfAFailedQueryIsRecomputed() {
+        List<Row> deliveredRows = failQuery();
+        for (String node : listReplicas()) {
+            SimulatedDisk disk = script.world.getProcess(node).getDisk();
+            disk.listFiles().stream()
+                    .filter(path -> path.contains("/output-0/stable/") && disk.getFileSize(path) > 64)
+                    .forEach(path -> disk.corruptFile(path, 64));
+            script.world.getProcess(node).restart();
+        }
+
+        assertRecordEndsAfter(deliveredRows, "memory quota");
     }
 
     @Test

@@ -30,6 +30,8 @@ public record QueryEntry(
         VersionSpan span) {
     public static final CatalogKind<QueryEntry> KIND = new CatalogKind<>("query", QueryEntry.class);
 
+    private static final String REPAIR_MARKER = "@repair-";
+
     /** Creates the first version of a query. */
     public QueryEntry(
             long id,
@@ -84,6 +86,23 @@ public record QueryEntry(
                 new VersionSpan(span.predecessor(), span.inputFrom(), span.from(), boundary, span.isRecomputed()));
     }
 
+    /** Returns whether this entry is in no record, and only computes a lost span for the replicas of another version. */
+    public boolean isRepair() {
+        return name.contains(REPAIR_MARKER);
+    }
+
+    /** Returns the entries that compute lost spans of this version's record. */
+    public List<QueryEntry> listRepairs(CatalogSnapshot snapshot) {
+        String marker = REPAIR_MARKER + id + "-";
+        return snapshot.list(KIND).stream()
+                .filter(entry -> entry.name.contains(marker))
+                .toList();
+    }
+
+    public String formatRepairName(long repairId) {
+        return name.replaceFirst("@.*", "") + REPAIR_MARKER + id + "-" + repairId;
+    }
+
     /** Returns the time from which subscribers read the last stage. */
     public long computeRecordStart() {
         return Math.max(start, span.from());
@@ -94,9 +113,14 @@ public record QueryEntry(
         return Math.max(plan.computeInputStart(step, start), span.inputFrom());
     }
 
+    /** Returns whether this version may still compute output. */
+    public boolean holdsInput(CatalogSnapshot snapshot) {
+        return !dropped || DrainEntry.find(snapshot, this) != null;
+    }
+
     /** After its drain, a dropped query keeps only its last stage, which holds the record. */
     public int findFirstHostedStage(CatalogSnapshot snapshot) {
-        return dropped && DrainEntry.find(snapshot, this) == null ? stages.size() - 1 : 0;
+        return holdsInput(snapshot) ? 0 : stages.size() - 1;
     }
 
     public QueryEntry withScans(List<ScanAssignment> nextScans) {

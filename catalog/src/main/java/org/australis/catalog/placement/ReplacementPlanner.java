@@ -16,6 +16,7 @@ import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.config.ClusterConfig;
@@ -167,11 +168,12 @@ final class ReplacementPlanner {
     /** A node that is down is given up only if the others cannot have lost output, or can compute it again. */
     private boolean isEmptyOrRecomputable(
             QueryEntry query, ReplacementEntry entry, long start, List<FragmentStatus> statuses) {
-        boolean isInputRetained = (!query.dropped() || DrainEntry.find(snapshot, query) != null)
+        boolean isInputRetained = query.holdsInput(snapshot)
                 && query.plan().scans().stream()
                         .allMatch(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()) <= start);
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, query);
         boolean isOldNodeDispensable = isInputRetained
-                || query.span().to() <= query.computeRecordStart()
+                || (recordEnd == null ? query.span().to() : recordEnd.end()) <= query.computeRecordStart()
                 || streamStatuses(entry, statuses)
                         .anyMatch(status ->
                                 status.frontierFinal() && !status.node().equals(entry.newNode()));
@@ -241,7 +243,7 @@ final class ReplacementPlanner {
         DrainEntry drain = DrainEntry.find(snapshot, query);
         if (drain != null && !drain.isEndFinal()) {
             transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
-            transaction.put(DrainEntry.KIND, drain.toName(), new DrainEntry(drain.queryId(), drain.end(), false, true));
+            transaction.put(DrainEntry.KIND, drain.toName(), drain.withOpenEnd(drain.end(), true));
         }
         FailureEntry failure = QueryFailures.read(snapshot, query)
                 .findReplicaFailure(entry.stage(), entry.partition(), entry.newNode());

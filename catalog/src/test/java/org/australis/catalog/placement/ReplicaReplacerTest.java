@@ -132,6 +132,7 @@ class ReplicaReplacerTest {
                                 frontier,
                                 frontier,
                                 frontier,
+                                Timestamps.BEGINNING,
                                 List.of(),
                                 0,
                                 0,

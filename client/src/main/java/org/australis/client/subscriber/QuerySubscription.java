@@ -44,6 +44,7 @@ public final class QuerySubscription {
     private final String spoolDirectory;
     private final Scheduler.Timer pollTimer;
     private final StatusTracker statusTracker;
+    private final RecordLeaseRenewer leases;
 
     private AdminMethods.@Nullable QueryDescription query;
     private @Nullable Feed feed;
@@ -70,8 +71,9 @@ public final class QuerySubscription {
         this.listener = listener;
         admin = new AdminClient(endpoint);
         statusTracker = new StatusTracker(endpoint.environment().clock());
-        spoolDirectory = SPOOL_ROOT + "/"
-                + Long.toHexString(endpoint.environment().random().nextLong());
+        long readerId = endpoint.environment().random().nextLong();
+        spoolDirectory = SPOOL_ROOT + "/" + Long.toHexString(readerId);
+        leases = new RecordLeaseRenewer(endpoint, readerId);
         lastEventNanos = endpoint.monotonicNanos();
         pollTimer = endpoint.scheduler().scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
         describeQuery();
@@ -100,6 +102,7 @@ public final class QuerySubscription {
         }
         closed = true;
         pollTimer.cancel();
+        leases.releaseLeases();
         disconnect();
         // A listener may close the subscription while segments of the feed are being delivered.
         endpoint.scheduler().execute(this::deleteFeed);
@@ -236,10 +239,17 @@ public final class QuerySubscription {
             return;
         }
         long now = endpoint.monotonicNanos();
+        if (versions != null && sequencer != null) {
+            leases.renewIfDue(versions, sequencer.getStableFrontier());
+        }
         if (paused) {
             // A short pause keeps the sessions; what arrives meanwhile is spooled.
             if (now - lastEventNanos > KEEPALIVE_NANOS) {
                 disconnect();
+            }
+            // New versions and replicas need the lease too.
+            if (now >= nextDescribeNanos) {
+                describeQuery();
             }
             return;
         }

@@ -12,6 +12,7 @@ import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.placement.ScanMembers;
@@ -89,6 +90,16 @@ public final class DeployedQuery {
     /** Returns the time beyond which a stage computes no stable output. */
     public long findOutputEnd() {
         return outputEnd;
+    }
+
+    /** Returns the end of the record if the version has released its input and the catalog has that end; otherwise {@code BEGINNING}. */
+    public long findReleasedEnd() {
+        RecordEndEntry recordEnd = holdsInput() ? null : RecordEndEntry.find(catalog.getSnapshot(), entry);
+        return recordEnd == null ? Timestamps.BEGINNING : recordEnd.end();
+    }
+
+    public List<QueryEntry> listRepairs() {
+        return entry.listRepairs(catalog.getSnapshot());
     }
 
     public int findFirstHostedStage() {

@@ -107,7 +107,7 @@ public final class DrainFencer {
                         draft.putEntry(
                                 DrainEntry.KIND,
                                 drain.toName(),
-                                new DrainEntry(version.id(), Math.max(drain.end(), limit), true, false));
+                                drain.withFinalEnd(Math.max(drain.end(), Math.min(limit, drain.resolveMaxEnd()))));
                     }
                     fence.putResolution(draft);
                     return true;

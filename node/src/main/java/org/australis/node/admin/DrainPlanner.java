@@ -1,9 +1,11 @@
 package org.australis.node.admin;
 
 import java.util.List;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 
@@ -13,21 +15,34 @@ final class DrainPlanner {
 
     /** Adds the next change to {@code transaction}. {@code outputs} has the replicas that have answered. */
     static void planChange(
-            QueryEntry version, DrainEntry drain, List<FragmentStatus> outputs, Transaction transaction) {
+            CatalogSnapshot snapshot,
+            QueryEntry version,
+            DrainEntry drain,
+            List<FragmentStatus> outputs,
+            Transaction transaction) {
         boolean haveAllAnswered = outputs.size() == version.listOutputNodes().size();
-        // Replicas that fail or have lost their input finish before the recorded end, which none can then reach.
+        // Replicas that fail or have lost their input finish before the end. The rest then counts as damaged.
         boolean haveAllFinished = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::finished);
-        long end = outputs.stream()
-                .mapToLong(FragmentStatus::stableFrontier)
-                .reduce(haveAllFinished ? Timestamps.BEGINNING : drain.end(), Math::max);
+        long reportedEnd =
+                outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(Timestamps.BEGINNING, Math::max);
+        long end = Math.max(drain.end(), reportedEnd);
         boolean haveAllStopped = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::hasStopped);
         boolean needsFence =
                 drain.needsFence() || !haveAllAnswered || outputs.stream().anyMatch(output -> !output.frontierFinal());
-        boolean isEndFinal =
-                drain.isEndFinal() || haveAllFinished || end >= version.span().to() || (haveAllStopped && !needsFence);
-        DrainEntry next = new DrainEntry(drain.queryId(), end, isEndFinal, needsFence && !isEndFinal);
-        if (isEndFinal && haveAllStopped && outputs.stream().allMatch(output -> isDurable(version, output, end))) {
+        boolean isEndFinal = drain.isEndFinal()
+                || haveAllFinished
+                || end >= Math.min(version.span().to(), drain.resolveMaxEnd())
+                || (haveAllStopped && !needsFence);
+        DrainEntry next = isEndFinal ? drain.withFinalEnd(end) : drain.withOpenEnd(end, needsFence);
+        if (isEndFinal
+                && haveAllStopped
+                && outputs.stream()
+                        .allMatch(output -> isDurable(version, output, haveAllFinished ? reportedEnd : end))) {
             transaction.delete(DrainEntry.KIND, drain.toName());
+            transaction.put(
+                    RecordEndEntry.KIND,
+                    RecordEndEntry.formatName(version),
+                    RecordEndEntry.create(snapshot, version, end));
         } else if (!next.equals(drain)) {
             transaction.put(DrainEntry.KIND, drain.toName(), next);
         }

@@ -9,6 +9,7 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.catalog.metadata.VersionSpan;
 import org.australis.catalog.placement.NodeProbe;
@@ -78,7 +79,8 @@ public final class QueryRecoverer {
         if (version == null) {
             return CompletableFuture.completedFuture(true);
         }
-        if (version.span().to() != Timestamps.END) {
+        if (version.span().to() != Timestamps.END || version.isRepair()) {
+            putRecordEnd(draft, version, Timestamps.END);
             draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
             return CompletableFuture.completedFuture(true);
         }
@@ -113,14 +115,22 @@ public final class QueryRecoverer {
         }
         long boundary = VersionPlanner.putVersions(
                 draft, version.markDropped(), createSuccessor(draft, version, earliestStart), recordEnd);
+        putRecordEnd(draft, version, boundary);
         LOG.warn(
                 "Recomputing query {} from {}, after the loss of a stage's state",
                 version.name(),
                 Timestamps.format(boundary));
     }
 
+    private static void putRecordEnd(CatalogDraft draft, QueryEntry version, long end) {
+        draft.putCompanionEntry(
+                RecordEndEntry.KIND,
+                RecordEndEntry.formatName(version),
+                RecordEndEntry.create(draft.getSnapshot(), version, end));
+    }
+
     /** Returns a candidate for {@link VersionPlanner#putVersions} with the plan and placement of {@code version}. */
-    static QueryEntry createSuccessor(CatalogDraft draft, QueryEntry version, long earliestStart) {
+    private static QueryEntry createSuccessor(CatalogDraft draft, QueryEntry version, long earliestStart) {
         return new QueryEntry(
                 draft.allocateQueryId(),
                 version.name(),
@@ -152,7 +162,9 @@ public final class QueryRecoverer {
     private static @Nullable QueryEntry findLostVersion(CatalogSnapshot snapshot) {
         for (QueryEntry version : snapshot.list(QueryEntry.KIND)) {
             FailureEntry failure = QueryFailures.read(snapshot, version).findQueryFailure();
-            if (!version.dropped() && failure != null && failure.cause() == FailureEntry.Cause.STATE_LOST) {
+            if (!version.dropped()
+                    && failure != null
+                    && (failure.cause() == FailureEntry.Cause.STATE_LOST || version.isRepair())) {
                 return version;
             }
         }

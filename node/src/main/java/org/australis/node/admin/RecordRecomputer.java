@@ -1,21 +1,33 @@
 package org.australis.node.admin;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.RecordEndEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.metadata.VersionSpan;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.LostRecordHandler;
+import org.australis.engine.StreamMatcher;
 import org.australis.sql.statement.StartOption;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Recomputes a record from a damaged span that no replica has, as a new version with the same plan. It changes nothing
- * unless the version is the running one and the retained input yields the same output. See journal/damaged-blocks.md.
+ * Recomputes a span of a record that no replica has. A repair is a temporary query with the version's plan, from which the
+ * replicas fetch the span. It is created only where the retained input yields the same output. See journal/K2-record-repair.md.
  */
-public final class RecordRecomputer {
+public final class RecordRecomputer implements LostRecordHandler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordRecomputer.class);
 
     private final ReplicatedCatalog catalog;
@@ -27,61 +39,118 @@ public final class RecordRecomputer {
         committer = new DraftCommitter(catalog, scheduler);
     }
 
-    /**
-     * Returns whether a later version serves, or will serve, the output of {@code version} from {@code time}. The caller
-     * repeats the request while the span is damaged.
-     */
-    public boolean requestRecomputation(QueryEntry version, long time) {
-        if (time >= version.span().to()) {
-            return true;
+    @Override
+    public boolean requestRepair(QueryEntry version, Span lostSpan) {
+        Span span = findRecomputableSpan(new CatalogDraft(catalog.getSnapshot()), version, lostSpan);
+        if (span != null) {
+            tryCommit(version, draft -> putRepair(draft, version, lostSpan));
         }
-        if (!canRecompute(new CatalogDraft(catalog.getSnapshot()), version, time)) {
-            return false;
-        }
-        if (!isCommitting) {
-            isCommitting = true;
-            Futures.addCallbacks(
-                    committer.commitDraft(draft -> CompletableFuture.completedFuture(editDraft(draft, version, time))),
-                    _ -> isCommitting = false,
-                    error -> {
-                        isCommitting = false;
-                        LOG.debug("Cannot recompute query {}: {}", version.name(), error.getMessage());
-                    });
-        }
-        return true;
+        // A later version serves the output after the boundary.
+        return lostSpan.from() >= version.span().to() || (span != null && span.from() == lostSpan.from());
     }
 
-    private static boolean editDraft(CatalogDraft draft, QueryEntry requestedVersion, long time) {
+    @Override
+    public void deleteRepair(QueryEntry repair) {
+        tryCommit(repair, draft -> VersionEntries.deleteVersion(draft.getSnapshot(), repair, draft::deleteEntry));
+    }
+
+    private void tryCommit(QueryEntry entry, Consumer<CatalogDraft> editor) {
+        if (isCommitting) {
+            return;
+        }
+        isCommitting = true;
+        Futures.addCallbacks(
+                committer.commitDraft(draft -> {
+                    editor.accept(draft);
+                    return CompletableFuture.completedFuture(true);
+                }),
+                _ -> isCommitting = false,
+                error -> {
+                    isCommitting = false;
+                    LOG.debug("Cannot change the repairs of query {}: {}", entry.name(), error.getMessage());
+                });
+    }
+
+    private static void putRepair(CatalogDraft draft, QueryEntry requestedVersion, Span lostSpan) {
         QueryEntry version = draft.getSnapshot().find(QueryEntry.KIND, requestedVersion.name());
-        if (version == null || version.id() != requestedVersion.id() || !canRecompute(draft, version, time)) {
-            return false;
+        if (version == null || version.id() != requestedVersion.id()) {
+            return;
         }
-        VersionPlanner.putVersions(
-                draft,
-                version,
-                QueryRecoverer.createSuccessor(draft, version, findEarliestStart(draft, version)),
-                time);
-        LOG.warn(
-                "Recomputing query {} from {}, where no replica has an intact record",
-                version.name(),
-                Timestamps.format(time));
-        return true;
+        Span span = findRecomputableSpan(draft, version, lostSpan);
+        if (span == null) {
+            return;
+        }
+        long id = draft.allocateQueryId();
+        // The nodes of a released version's earlier stages may have been removed.
+        List<QueryEntry.StageAssignment> stages = version.holdsInput(draft.getSnapshot())
+                ? version.stages()
+                : version.stages().stream()
+                        .map(stage -> new QueryEntry.StageAssignment(
+                                stage.deadlineNanos(),
+                                Collections.nCopies(stage.replicasByPartition().size(), version.listOutputNodes())))
+                        .toList();
+        QueryEntry repair = new QueryEntry(
+                id,
+                version.formatRepairName(id),
+                version.sql(),
+                version.plan(),
+                version.keyColumns(),
+                version.start(),
+                version.maxDelayNanos(),
+                Timestamps.END,
+                false,
+                version.scans(),
+                stages,
+                new VersionSpan(
+                        "",
+                        VersionPlanner.computeInputFrom(version.plan(), span.from()),
+                        span.from(),
+                        span.to(),
+                        true));
+        draft.putCompanionEntry(QueryEntry.KIND, repair.name(), repair);
+        LOG.warn("Recomputing {} of query {}, of which no replica has an intact copy", span, version.name());
     }
 
-    private static boolean canRecompute(CatalogDraft draft, QueryEntry version, long time) {
-        if (version.dropped()
-                || version.span().to() != Timestamps.END
-                || time < version.computeRecordStart()
-                || QueryFailures.read(draft.getSnapshot(), version).findQueryFailure() != null) {
-            return false;
+    /** Returns the first part of {@code lostSpan} that is in the record, has no repair yet and can be computed exactly. */
+    private static @Nullable Span findRecomputableSpan(CatalogDraft draft, QueryEntry version, Span lostSpan) {
+        long earliestStart = new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft);
+        if (version.isRepair()
+                || (earliestStart > version.start() && VersionPlanner.hasUnboundedLookback(version.plan()))) {
+            return null;
         }
-        long earliestStart = findEarliestStart(draft, version);
-        return earliestStart <= version.start()
-                || (!VersionPlanner.hasUnboundedLookback(version.plan())
-                        && VersionPlanner.computeEarliestBoundary(version, version.plan(), earliestStart) <= time);
+        long from = Math.max(
+                Math.max(lostSpan.from(), version.computeRecordStart()),
+                VersionPlanner.computeEarliestBoundary(version, version.plan(), earliestStart));
+        long to = Math.min(
+                Math.min(lostSpan.to(), version.span().to()), findUnreadInputStart(draft.getSnapshot(), version));
+        if (from >= to) {
+            return null;
+        }
+        SpanSet repairSpans = new SpanSet();
+        version.listRepairs(draft.getSnapshot())
+                .forEach(repair ->
+                        repairSpans.add(repair.span().from(), repair.span().to()));
+        return repairSpans.findGaps(from, to).stream().findFirst().orElse(null);
     }
 
-    private static long findEarliestStart(CatalogDraft draft, QueryEntry version) {
-        return new InputTimes().resolveStart(new StartOption.Earliest(), version.plan(), draft);
+    /** Returns the earliest start of a stream that a repair would read, but that was created after {@code version} had released its input. */
+    private static long findUnreadInputStart(CatalogSnapshot snapshot, QueryEntry version) {
+        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, version);
+        if (recordEnd == null) {
+            return version.holdsInput(snapshot) ? Timestamps.END : Timestamps.BEGINNING;
+        }
+        long start = Timestamps.END;
+        for (int scan = 0; scan < version.scans().size(); scan++) {
+            List<TableEntry.Stream> streams = snapshot.get(
+                            TableEntry.KIND, version.plan().scans().get(scan).table())
+                    .streams();
+            StreamMatcher matcher = QueryStreams.compileMatcher(snapshot, version, scan);
+            start = streams.stream()
+                    .skip(recordEnd.streamCounts().get(scan))
+                    .filter(stream -> matcher.matches(stream.name(), stream.site()))
+                    .mapToLong(TableEntry.Stream::start)
+                    .reduce(start, Math::min);
+        }
+        return start;
     }
 }

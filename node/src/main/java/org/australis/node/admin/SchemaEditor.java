@@ -5,6 +5,7 @@ import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
@@ -81,6 +82,13 @@ final class SchemaEditor {
         int failureCount = 0;
         for (QueryEntry version : draft.getSnapshot().get(QueryEntry.KIND, name).listVersions(draft.getSnapshot())) {
             failureCount += draft.deleteFailures(version);
+            // A repair that has failed stays, so that it is not repeated.
+            for (QueryEntry repair : version.listRepairs(draft.getSnapshot())) {
+                if (repair.dropped()) {
+                    VersionEntries.deleteVersion(draft.getSnapshot(), repair, draft::deleteEntry);
+                    failureCount++;
+                }
+            }
         }
         return failureCount == 0 ? "query " + name + " has no failed replica" : "resumed query " + name;
     }
@@ -93,15 +101,19 @@ final class SchemaEditor {
         List<QueryEntry> versions = query.listVersions(draft.getSnapshot());
         if (drop.purge()) {
             for (QueryEntry version : versions) {
-                draft.deleteEntry(QueryEntry.KIND, version.name());
-                draft.deleteEntry(DrainEntry.KIND, Long.toString(version.id()));
+                VersionEntries.deleteVersion(draft.getSnapshot(), version, draft::deleteEntry);
             }
             draft.deleteEntry(QueryIdentityEntry.KIND, drop.name());
             return "dropped query " + drop.name() + " and purged its record";
         }
         for (QueryEntry version : versions) {
             if (!version.dropped()) {
-                DrainEntry drain = new DrainEntry(version.id(), Timestamps.BEGINNING, false, false);
+                DrainEntry drain = new DrainEntry(
+                        version.id(),
+                        Timestamps.BEGINNING,
+                        false,
+                        false,
+                        QueryFailures.read(draft.getSnapshot(), version).findRecordEnd());
                 draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
             }
             draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());

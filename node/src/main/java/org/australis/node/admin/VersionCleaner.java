@@ -10,11 +10,10 @@ import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
-import org.australis.core.io.Clock;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
-import org.australis.ingest.RetentionClock;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,18 +29,16 @@ public final class VersionCleaner {
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher;
-    private final Clock clock;
-    private final Map<Long, RetentionClock> retentionClocksById = new HashMap<>();
+
     private boolean isScheduled;
 
     /** {@code statusFetcher} returns the fragments of a node. */
     public VersionCleaner(
             Scheduler scheduler,
-            Clock clock,
             Catalog catalog,
             Function<String, CompletableFuture<List<FragmentStatus>>> statusFetcher) {
         this.scheduler = scheduler;
-        this.clock = clock;
+
         this.catalog = catalog;
         this.statusFetcher = statusFetcher;
     }
@@ -63,7 +60,7 @@ public final class VersionCleaner {
         CatalogSnapshot snapshot = catalog.getSnapshot();
         Map<String, CompletableFuture<List<FragmentStatus>>> statusesByNode = new HashMap<>();
         List<QueryEntry> versions = listPendingVersions(snapshot);
-        retentionClocksById.keySet().removeIf(id -> versions.stream().noneMatch(version -> version.id() == id));
+
         for (QueryEntry version : versions) {
             Futures.addCallbacks(
                     RecordReplicas.fetchStatuses(version, node -> statusesByNode.computeIfAbsent(node, statusFetcher))
@@ -80,7 +77,7 @@ public final class VersionCleaner {
         Transaction transaction = Transaction.create();
         DrainEntry drain = DrainEntry.find(snapshot, version);
         if (drain != null) {
-            DrainPlanner.planChange(version, drain, outputs, transaction);
+            DrainPlanner.planChange(snapshot, version, drain, outputs, transaction);
             transaction.requireUnchanged(snapshot, DrainEntry.KIND, drain.toName());
         }
         if (!version.dropped()
@@ -90,28 +87,20 @@ public final class VersionCleaner {
                                 .count()
                         == version.listOutputNodes().size()) {
             transaction.put(QueryEntry.KIND, version.name(), version.markDropped());
+            transaction.put(
+                    RecordEndEntry.KIND,
+                    RecordEndEntry.formatName(version),
+                    RecordEndEntry.create(snapshot, version, Timestamps.END));
         }
-        if (outputs.stream().anyMatch(output -> hasExpiredStart(version, output))) {
+        if (outputs.stream().anyMatch(output -> output.retainedFrom() > version.computeRecordStart())) {
             version.listVersions(snapshot).stream()
                     .filter(earlier -> earlier.id() < version.id())
-                    .forEach(earlier -> {
-                        transaction.delete(QueryEntry.KIND, earlier.name());
-                        transaction.delete(DrainEntry.KIND, Long.toString(earlier.id()));
-                    });
+                    .forEach(earlier -> VersionEntries.deleteVersion(snapshot, earlier, transaction::delete));
         }
         transaction.requireUnchanged(snapshot, QueryEntry.KIND, version.name());
         return transaction.puts().isEmpty() && transaction.deletes().isEmpty()
                 ? CompletableFuture.completedFuture(false)
                 : catalog.submit(transaction);
-    }
-
-    private boolean hasExpiredStart(QueryEntry version, FragmentStatus output) {
-        RetentionClock retentionClock = retentionClocksById.computeIfAbsent(version.id(), _ -> new RetentionClock());
-        return output.stableFrontier() != Timestamps.END
-                && Timestamps.subtract(
-                                retentionClock.advanceTime(output.stableFrontier(), clock.wallNanos()),
-                                version.retentionNanos())
-                        > version.computeRecordStart();
     }
 
     private static List<QueryEntry> listPendingVersions(CatalogSnapshot snapshot) {

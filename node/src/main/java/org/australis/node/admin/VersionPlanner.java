@@ -30,7 +30,7 @@ final class VersionPlanner {
         long lookback = computeLookback(plan);
         long boundary = Math.max(minBoundary, computeEarliestBoundary(oldVersion, plan, candidate.start()));
         long start = lookback == Timestamps.END ? Math.max(oldVersion.start(), candidate.start()) : oldVersion.start();
-        long inputFrom = lookback == Timestamps.END ? Timestamps.BEGINNING : Timestamps.subtract(boundary, lookback);
+        long inputFrom = computeInputFrom(plan, boundary);
         draft.putEntry(
                 QueryIdentityEntry.KIND,
                 oldVersion.name(),
@@ -75,6 +75,11 @@ final class VersionPlanner {
         return Math.max(
                 earliestStart,
                 Timestamps.add(Timestamps.subtract(earliestStart, plan.startLookback()), computeLookback(plan)));
+    }
+
+    /** Returns the {@link VersionSpan#inputFrom} of a version whose output begins at {@code boundary}. */
+    static long computeInputFrom(QueryPlan plan, long boundary) {
+        return hasUnboundedLookback(plan) ? Timestamps.BEGINNING : Timestamps.subtract(boundary, computeLookback(plan));
     }
 
     static boolean hasUnboundedLookback(QueryPlan plan) {

@@ -41,7 +41,19 @@ public final class AdminMethods {
     public static final RpcMethod<Ping, PingResponse> PING =
             new RpcMethod<>("ping", Ping.class, PingResponse.class, Permission.STATUS);
 
+    /** For a replica of a record. The response is whether the version may have a retention, and so needs further leases. */
+    public static final RpcMethod<RecordLease, Boolean> LEASE_RECORD =
+            new RpcMethod<>("lease_record", RecordLease.class, Boolean.class, Permission.READ);
+
     private AdminMethods() {}
+
+    /**
+     * Keeps retention from trimming a version's record at or after {@code from}. It replaces the reader's previous lease, and expires
+     * unless it is renewed. {@code Timestamps.END} releases it.
+     */
+    public record RecordLease(long queryId, long readerId, long from) {
+        public static final long RENEWAL_PERIOD_NANOS = 3 * Timestamps.SECOND;
+    }
 
     /** Asks whether a node is alive. */
     public record Ping() {}

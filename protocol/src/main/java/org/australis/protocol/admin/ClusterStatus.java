@@ -130,6 +130,7 @@ public record ClusterStatus(
      * One replica of a fragment.
      *
      * @param checkpointTime the time up to which its output is durable, and its state too unless it has stopped
+     * @param retainedFrom the time before which its output is trimmed
      * @param errorCount expression evaluations that failed and yielded NULL
      * @param failure why the replica has stopped, or empty
      * @param finished whether it will never read input again
@@ -145,6 +146,7 @@ public record ClusterStatus(
             long stableFrontier,
             long liveFrontier,
             long checkpointTime,
+            long retainedFrom,
             List<MissingInput> missing,
             long stateBytes,
             long errorCount,

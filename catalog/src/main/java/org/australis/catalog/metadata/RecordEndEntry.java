@@ -1,0 +1,34 @@
+package org.australis.catalog.metadata;
+
+import java.util.List;
+import org.australis.catalog.CatalogKind;
+import org.australis.catalog.CatalogSnapshot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is needed to compute the record of a version again after it has released its input.
+ *
+ * @param end the end of the version's record
+ * @param streamCounts how many streams the table of each scan had then. Later ones can have rows before {@code end}, which the record lacks.
+ */
+public record RecordEndEntry(long end, List<Integer> streamCounts) {
+    public static final CatalogKind<RecordEndEntry> KIND = new CatalogKind<>("record_end", RecordEndEntry.class);
+
+    public static RecordEndEntry create(CatalogSnapshot snapshot, QueryEntry version, long end) {
+        return new RecordEndEntry(
+                Math.min(end, version.span().to()),
+                version.plan().scans().stream()
+                        .map(scan -> snapshot.get(TableEntry.KIND, scan.table())
+                                .streams()
+                                .size())
+                        .toList());
+    }
+
+    public static @Nullable RecordEndEntry find(CatalogSnapshot snapshot, QueryEntry version) {
+        return snapshot.find(KIND, formatName(version));
+    }
+
+    public static String formatName(QueryEntry version) {
+        return Long.toString(version.id());
+    }
+}
