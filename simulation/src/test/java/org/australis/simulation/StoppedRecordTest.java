@@ -1,7 +1,6 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.australis.core.time.Timestamps.BEGINNING;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.READINGS;
 
@@ -10,39 +9,15 @@ import java.util.stream.IntStream;
 import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.placement.PlacedFragment;
-import org.australis.core.io.Capacities;
-import org.australis.protocol.admin.NodeMethods.NodeState;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Row;
-import org.australis.simulation.workload.Topology;
-import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The delivered stable rows of a query stay in its record after it has failed, or has been replaced or dropped. */
-class StoppedRecordTest {
-    /** Gives fragments a quota of 1 MiB. */
-    private static final long SMALL_HEAP_BYTES = 8 << 20;
-
-    private static final String PAIRS =
-            "SELECT a.amount AS first_amount, b.amount AS second_amount FROM readings a JOIN readings b ON a.ts = b.ts";
-    private static final String REPLACEMENT =
-            "CREATE OR REPLACE QUERY q AS SELECT amount AS first_amount, -amount AS second_amount FROM readings";
-    /** Its pairs have one timestamp, and exceed the small quota. */
-    private static final int BURST_ROW_COUNT = 400;
-
-    private final ScriptedCluster script =
-            new ScriptedCluster(1, new Topology(3, 4, 1), createCapacities(SMALL_HEAP_BYTES), ", retention = '600s'");
-    private int nextSecond;
-
-    @BeforeEach
-    void createStream() {
-        script.createStream(READINGS, 1);
-    }
-
+class StoppedRecordTest extends FailingQueryFixture {
     @Test
     void recordOfAQueryThatFailedBeforeItsFirstCheckpointSurvivesARestart() {
         List<Row> deliveredRows = failQuery();
@@ -77,13 +52,7 @@ class StoppedRecordTest {
     @Test
     void damagedBlockOfAFailedQueryIsRecomputed() {
         List<Row> deliveredRows = failQuery();
-        for (String node : listReplicas()) {
-            SimulatedDisk disk = script.world.getProcess(node).getDisk();
-            disk.listFiles().stream()
-                    .filter(path -> path.contains("/output-0/stable/") && disk.getFileSize(path) > 64)
-                    .forEach(path -> disk.corruptFile(path, 64));
-            script.world.getProcess(node).restart();
-        }
+        listReplicas().forEach(this::damageOutput);
 
         assertRecordEndsAfter(deliveredRows, "memory quota");
     }
@@ -243,108 +212,5 @@ class StoppedRecordTest {
         script.world.runFor(60 * SECOND);
 
         assertThat(script.cluster.getCatalog().list(DrainEntry.KIND)).isEmpty();
-    }
-
-    private RecordReader createQuery(String select) {
-        return script.createQuery("q", "regions = 'r2,r3'", select);
-    }
-
-    /** Returns the rows that were delivered. */
-    private List<Row> failQuery() {
-        sendBurst();
-        RecordReader reader = script.createQuery("q", "regions = 'r2,r3', start = 'earliest'", PAIRS);
-        script.world.runFor(3 * SECOND);
-        assertThat(reader.getFailure()).contains("memory quota");
-        return reader.getStableRows();
-    }
-
-    private void assertRecordEndsAfter(List<Row> expectedRows, String expectedReason) {
-        RecordReader reader = script.subscribe("q", BEGINNING);
-        script.world.runFor(30 * SECOND);
-        assertThat(reader.getStableRows()).isNotEmpty().isEqualTo(expectedRows);
-        assertThat(reader.getFailure()).contains(expectedReason);
-    }
-
-    private List<Row> readCompleteRecord() {
-        script.world.runFor(5 * SECOND);
-        RecordReader reader = script.subscribe("q", BEGINNING);
-        script.waitUntilStable(reader, nextSecond);
-        return reader.getStableRows();
-    }
-
-    private void sendBurst() {
-        sendSeconds(3);
-        commitBurst();
-        sendSeconds(3);
-    }
-
-    private void commitBurst() {
-        int second = nextSecond++;
-        script.commitSegment(
-                1,
-                second,
-                second + 1,
-                IntStream.range(0, BURST_ROW_COUNT)
-                        .mapToObj(row -> new Reading(second, row))
-                        .toArray(Reading[]::new));
-    }
-
-    private void sendSeconds(int count) {
-        for (int index = 0; index < count; index++) {
-            script.sendSecond(1, nextSecond++);
-            script.world.runFor(SECOND);
-        }
-    }
-
-    /** Sends one row per second for three times the table's retention, and returns their count. */
-    private int outlastRetention() {
-        for (int index = 0; index < 90; index++, nextSecond += 20) {
-            script.commitSegment(
-                    1,
-                    nextSecond,
-                    nextSecond + 20,
-                    IntStream.range(nextSecond, nextSecond + 20)
-                            .mapToObj(second -> new Reading(second, second))
-                            .toArray(Reading[]::new));
-            script.world.runFor(SECOND);
-        }
-        return 1800;
-    }
-
-    private List<String> listReplicas() {
-        return script.cluster.listReplicas("q", -1);
-    }
-
-    private void drainNode(String node) {
-        script.cluster.await(script.cluster.getAdmin().setNodeState(node, NodeState.DRAINING));
-    }
-
-    /** Deletes only the files of the fragments, so that the catalog and the ingest log stay available. */
-    private void eraseFragments(String node) {
-        SimulatedProcess process = script.world.getProcess(node);
-        if (!process.isRunning()) {
-            process.restart();
-        }
-        process.getEnvironment().storage().delete("fragments");
-
-        process.restart();
-    }
-
-    private void setHeap(String node, long heapBytes) {
-        SimulatedProcess process = script.world.getProcess(node);
-        process.crash();
-        process.setCapacities(createCapacities(heapBytes));
-        process.restart();
-    }
-
-    private static Capacities createCapacities(long heapBytes) {
-        Capacities defaults = Capacities.DEFAULT;
-        return new Capacities(
-                defaults.stepRowCount(),
-                defaults.creditBytes(),
-                defaults.blockBytes(),
-                8 << 10,
-                defaults.spoolQuotaBytes(),
-                heapBytes);
     }
 }
