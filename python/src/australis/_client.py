@@ -2,7 +2,7 @@
 
 import json
 import os
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 from datetime import timedelta
@@ -74,7 +74,10 @@ class Client:
     def load_reference_table(self, table: str, rows: Rows) -> None:
         """Load the whole content of a reference table."""
         description = self.describe_table(table)
-        body = json.dumps({"columns": encode_columns(description, convert_to_frame(description, rows))})
+        frame = convert_to_frame(description, rows)
+        if isinstance(rows, Iterator) and len(frame) == 0:
+            raise AustralisError("invalid", "rows is an empty or consumed iterator; pass [] to load an empty table")
+        body = json.dumps({"columns": encode_columns(description, frame)})
         self._transport.request_json(f"/v1/tables/{quote(table, safe='')}/rows", body.encode(), read_timeout=60)
 
     def open_writer(self, table: str, streams: str | Sequence[str], *, start: TimeLike | None = None) -> Writer:

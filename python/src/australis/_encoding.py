@@ -1,6 +1,7 @@
 """Encodes rows as the `columns` object of the HTTP API."""
 
 import base64
+import re
 from collections.abc import Iterable, Mapping
 from typing import Any, Protocol, runtime_checkable
 
@@ -21,6 +22,8 @@ class ConvertibleTable(Protocol):
 Rows = pd.DataFrame | ConvertibleTable | Iterable[Mapping[str, Any]]
 
 _NUMERIC_KINDS = {"BIGINT", "DECIMAL", "DOUBLE", "INT", "REAL"}
+_FIRST_AMBIGUOUS_FLOAT = 2.0**53
+_ZONE_PATTERN = re.compile(r"\d[T ]\d.*[Z+-]")
 
 
 def convert_to_frame(table: TableDescription, rows: Rows) -> pd.DataFrame:
@@ -28,12 +31,12 @@ def convert_to_frame(table: TableDescription, rows: Rows) -> pd.DataFrame:
     if isinstance(rows, pd.DataFrame):
         frame = rows
     elif isinstance(rows, ConvertibleTable):
-        frame = _convert_astropy_table(rows) if hasattr(rows, "itercols") else rows.to_pandas()
+        frame = _convert_table(rows)
     elif isinstance(rows, Mapping):
         raise AustralisError("invalid", "rows is one mapping; pass a list of mappings or a DataFrame")
     else:
         # An inferred dtype would round the large integers of a column that has a None.
-        frame = pd.DataFrame(list(rows), dtype=object)
+        frame = pd.DataFrame([_replace_masked_values(row) for row in rows], dtype=object)
     names = {column.name.lower(): column.name for column in table.columns}
     index_names = [name for name in frame.index.names if str(name).lower() in names and name not in frame.columns]
     if index_names:
@@ -53,7 +56,7 @@ def convert_to_times(values: "pd.Series[Any]") -> "pd.Series[pd.Timestamp]":
         if values.dtype.kind != "M":
             if any(pd.api.types.is_number(value) for value in values.dropna()):
                 raise ValueError("expected datetimes or ISO 8601 text, not numbers")
-            values = pd.to_datetime(values, utc=True, format="ISO8601")
+            values = _parse_times(values)
         times: pd.Series[pd.Timestamp] = values if values.dt.tz is None else values.dt.tz_convert(None)
         return times.dt.as_unit("ns")
     except (TypeError, ValueError) as error:
@@ -65,6 +68,40 @@ def encode_columns(table: TableDescription, frame: pd.DataFrame) -> JsonObject:
     return {column.name: _encode_column(column, frame[column.name]) for column in table.columns if column.name in frame}
 
 
+def _parse_times(values: "pd.Series[Any]") -> "pd.Series[Any]":
+    """Parse texts that have a zone apart from the rest, to which pandas 2 would apply the latest offset."""
+    has_zone = np.array([isinstance(value, str) and bool(_ZONE_PATTERN.search(value)) for value in values], bool)
+    # pandas 2 refuses subclasses of str, such as the scalars of a NumPy array.
+    values = values.map(lambda value: str(value) if isinstance(value, str) else value)
+    times = np.empty(len(values), "datetime64[ns]")
+    for selection in (has_zone, ~has_zone):
+        parsed = pd.to_datetime(values[selection], utc=True, format="ISO8601")
+        times[selection] = parsed.dt.tz_convert(None).dt.as_unit("ns").to_numpy()
+    return pd.Series(times, index=values.index, name=values.name)
+
+
+def _replace_masked_values(row: Mapping[str, Any]) -> dict[str, Any]:
+    """Replace each masked scalar of NumPy or astropy by None, or by its value if its mask is not set."""
+    values = dict(row)
+    for name, value in values.items():
+        if isinstance(value, np.ndarray) and value.ndim == 0 and hasattr(value, "mask"):
+            values[name] = None if value.mask else _get_unmasked_array(value)[()]
+    return values
+
+
+def _get_unmasked_array(values: Any) -> np.ndarray[Any, Any]:
+    return np.asarray(getattr(values, "unmasked", values), dtype=values.dtype.newbyteorder("="))
+
+
+def _convert_table(table: Any) -> pd.DataFrame:
+    if hasattr(table, "itercols"):
+        return _convert_astropy_table(table)
+    # By default, Arrow converts an integer column that has a null to float64. Polars passes the option on to Arrow.
+    uses_arrow = any(base.__module__.partition(".")[0] in ("polars", "pyarrow") for base in type(table).__mro__)
+    frame: pd.DataFrame = table.to_pandas(integer_object_nulls=True) if uses_arrow else table.to_pandas()
+    return frame
+
+
 def _convert_astropy_table(table: Any) -> pd.DataFrame:
     """Repair `Table.to_pandas`, which ignores the scale of a `Time` and rounds masked integers above 2**53."""
     from astropy.time import Time
@@ -73,9 +110,9 @@ def _convert_astropy_table(table: Any) -> pd.DataFrame:
     for name, column in table.columns.items():
         if isinstance(column, Time):
             frame[name] = pd.Series(np.asarray(column.utc.datetime64)).mask(frame[name].isna())
-        elif isinstance(column, np.ma.MaskedArray) and column.dtype.kind in "iu":
-            values = np.asarray(column, dtype=column.dtype.newbyteorder("="))
-            frame[name] = pd.arrays.IntegerArray(values, np.ma.getmaskarray(column))
+        elif isinstance(column, np.ndarray) and hasattr(column, "mask") and column.dtype.kind in "iu":
+            mask = np.broadcast_to(column.mask, column.shape).copy()
+            frame[name] = pd.arrays.IntegerArray(_get_unmasked_array(column), mask)
     return frame
 
 
@@ -84,7 +121,13 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
         times = convert_to_times(values)
         return _pack_array("timestamp", times.to_numpy().astype("<i8"), times)
     if column.kind in _NUMERIC_KINDS and values.dtype.kind == "f":
-        return _pack_array("float64", values.to_numpy("<f8", na_value=0), values)
+        if column.kind == "BIGINT" and (values.abs() >= _FIRST_AMBIGUOUS_FLOAT).any():
+            raise AustralisError(
+                "invalid", f"column {column.name!r}: a float of 2**53 or more has lost digits; use the dtype Int64"
+            )
+        # In a nullable or Arrow dtype, NaN is not missing.
+        floats = pd.Series(values.to_numpy("<f8", na_value=np.nan))
+        return _pack_array("float64", floats.to_numpy("<f8", na_value=0), floats)
     if column.kind in _NUMERIC_KINDS and values.dtype.kind in "iu" and str(values.dtype).lower()[:6] != "uint64":
         return _pack_array("int64", values.to_numpy("<i8", na_value=0), values)
     return [

@@ -6,6 +6,7 @@ import pandas as pd
 
 from australis._errors import AustralisError
 from australis._schema import JsonObject, QueryDescription, build_frame
+from australis._stall_monitor import reaches_record
 from australis._subscription import format_query_path, read_events
 from australis._time import BEGINNING, END, convert_to_nanoseconds
 from australis._transport import Transport
@@ -18,12 +19,13 @@ _CHUNK_ROW_COUNT = 16_384
 
 def fetch_stable_frontier(transport: Transport, query: str) -> int:
     """Return the end of the record, or raise `unavailable` if no replica reports it."""
-    [status] = transport.request_json(f"{format_query_path(query)}/status")["queries"]
-    if status["ended"]:
-        return END
-    if status["stable_frontier"] is None and any("fragment" in item for item in status["missing"]):
-        raise AustralisError("unavailable", f"no replica of the record of query {query!r} is reachable")
-    return convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
+
+    def require_replica(response: JsonObject) -> None:
+        if not reaches_record(response["queries"][0]):
+            raise AustralisError("unavailable", f"no replica of the record of query {query!r} is reachable")
+
+    [status] = transport.request_json(f"{format_query_path(query)}/status", validate_result=require_replica)["queries"]
+    return END if status["ended"] else convert_to_nanoseconds(status["stable_frontier"], BEGINNING)
 
 
 def read_stable_frame(transport: Transport, query: QueryDescription, start: int, until: int) -> pd.DataFrame:

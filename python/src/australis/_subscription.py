@@ -13,6 +13,7 @@ from urllib3.exceptions import HTTPError
 
 from australis._errors import AustralisError
 from australis._schema import JsonObject, QueryDescription, parse_query_description
+from australis._stall_monitor import StallMonitor, lacks_replica
 from australis._time import BEGINNING, END, convert_to_nanoseconds, format_time
 from australis._transport import LOG, RETRY_DELAY_SECONDS, Transport, is_transient
 
@@ -36,12 +37,16 @@ def read_events(
     deadline = time.monotonic() + timeout
     while frontier < until and not transport.closed:
         needs_undo = tentative_end > frontier
+        node_index = transport.node_index
+        attempt_time = time.monotonic()
         try:
-            with closing(_read_connection(transport, query, frontier)) as events:
+            with closing(_read_connection(transport, node_index, query, frontier)) as events:
                 for event in events:
                     if transport.closed:
                         return
                     if event["type"] == "status":
+                        if time.monotonic() > deadline and lacks_replica(event):
+                            raise AustralisError("unavailable", "the node reaches no replica of a fragment")
                         yield event
                     elif convert_to_nanoseconds(event["from"], BEGINNING) < until:
                         if needs_undo:
@@ -55,35 +60,43 @@ def read_events(
                         yield event
                         if frontier == until:
                             return
+                    elif event["type"] == "stable":
+                        # The record begins at or after `until`.
+                        return
         except (AustralisError, HTTPError) as error:
             if not is_transient(error):
                 raise
             if time.monotonic() > deadline:
                 raise AustralisError("unavailable", f"cannot read query {query.name!r}: {error}") from error
             LOG.warning("Resuming query %r at the next node: %s", query.name, error)
-            transport.select_next_node()
             yield {"type": "status", "state": "stalled", "missing": []}
-            time.sleep(RETRY_DELAY_SECONDS)
+            transport.replace_node(node_index)
+            time.sleep(max(0, attempt_time + RETRY_DELAY_SECONDS - time.monotonic()))
 
 
-def _read_connection(transport: Transport, query: QueryDescription, start: int) -> Generator[JsonObject, None, None]:
+def _read_connection(
+    transport: Transport, node_index: int, query: QueryDescription, start: int
+) -> Generator[JsonObject, None, None]:
     path = format_query_path(query.name)
-    if not query.is_same_query(parse_query_description(transport.open_response(path, _SILENCE_TIMEOUT_SECONDS).json())):
+    if not query.is_same_query(
+        parse_query_description(transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json())
+    ):
         raise AustralisError("not_found", f"query {query.name!r} was dropped")
     parameters = "" if start == BEGINNING else "?" + urlencode({"from": format_time(start)})
     # A DECIMAL must not pass through a float, so fractional numbers then stay text until their column is decoded.
     has_decimals = any(column.type.startswith("DECIMAL") for column in query.columns)
-    with closing(transport.open_response(f"{path}/events{parameters}", _SILENCE_TIMEOUT_SECONDS)) as response:
-        stalled_status_count = 0
+    with closing(
+        transport.open_response(node_index, f"{path}/events{parameters}", _SILENCE_TIMEOUT_SECONDS)
+    ) as response:
+        stall_monitor = StallMonitor(transport, node_index, f"{path}/status", start)
         for line in _split_lines(response.stream(None)):
             event = json.loads(line, parse_float=str) if has_decimals else orjson.loads(line)
             if event["type"] == "error":
                 raise AustralisError(event["code"], event["message"])
             yield event
-            lacks_replica = event.get("state") == "stalled" and any("fragment" in item for item in event["missing"])
-            stalled_status_count = stalled_status_count + 1 if lacks_replica else 0
-            if stalled_status_count > 2:
-                raise AustralisError("unavailable", "the node reaches no replica of a fragment")
+            if (successor_index := stall_monitor.find_successor(event)) is not None:
+                transport.replace_node(node_index, successor_index)
+                raise AustralisError("unavailable", "the query is stalled at this node, and another has later output")
     raise AustralisError("unavailable", "the node closed the event stream")
 
 

@@ -5,9 +5,12 @@ import json
 import logging
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
 from ipaddress import ip_address
 from pathlib import Path
+from queue import Empty, SimpleQueue
+from threading import Thread
 
 import urllib3
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, SSLError
@@ -18,6 +21,7 @@ from australis._schema import JsonObject
 LOG = logging.getLogger("australis")
 RETRY_DELAY_SECONDS = 0.2
 _CONNECT_TIMEOUT_SECONDS = 3.0
+_PROBE_INTERVAL_SECONDS = 0.05
 _POOL_SIZE = 16
 _BLOCK_BYTES = 64 << 10
 
@@ -35,7 +39,7 @@ class Transport:
         self.timeout = timeout
         self.closed = False
         self._urls = [url.rstrip("/") for url in urls]
-        self._node_index = 0
+        self.node_index = 0
         self._pool = urllib3.PoolManager(
             headers={"Authorization": f"Bearer {token}"},
             ca_certs=None if ca_file is None else str(ca_file),
@@ -45,20 +49,31 @@ class Transport:
         )
 
     def request_json(
-        self, path: str, body: bytes | None = None, *, idempotent: bool = True, read_timeout: float = 10
+        self,
+        path: str,
+        body: bytes | None = None,
+        *,
+        idempotent: bool = True,
+        read_timeout: float = 10,
+        validate_result: Callable[[JsonObject], None] | None = None,
     ) -> JsonObject:
-        """GET `path`, or POST `body`, for up to `timeout` seconds. Only an `idempotent` request is sent twice."""
+        """GET `path`, or POST `body`, for up to `timeout` seconds. Only an `idempotent` request is sent twice.
+
+        An error of `validate_result` counts as an error of the node.
+        """
         deadline = time.monotonic() + self.timeout
         tls_failure_count = 0
         while True:
-            node_index = self._node_index
+            node_index = self.node_index
             try:
                 result: JsonObject = self._send_request(node_index, path, body, read_timeout).json()
+                if validate_result is not None:
+                    validate_result(result)
                 return result
             except (AustralisError, HTTPError) as error:
                 if not is_transient(error):
                     raise
-                self._node_index = (node_index + 1) % len(self._urls)
+                self.replace_node(node_index)
                 tls_failure_count = tls_failure_count + 1 if _is_certificate_error(error) else 0
                 can_retry = idempotent or isinstance(error, ConnectTimeoutError)
                 if not can_retry or self.closed or tls_failure_count == len(self._urls) or time.monotonic() > deadline:
@@ -66,12 +81,49 @@ class Transport:
                 LOG.warning("Retrying %s, which failed at %s: %s", path, self._urls[node_index], error)
                 time.sleep(RETRY_DELAY_SECONDS)
 
-    def open_response(self, path: str, read_timeout: float) -> urllib3.BaseHTTPResponse:
-        """GET `path` from the current node, once, without reading the body."""
-        return self._send_request(self._node_index, path, None, read_timeout)
+    def open_response(self, node_index: int, path: str, read_timeout: float) -> urllib3.BaseHTTPResponse:
+        """GET `path` from one node, once, without reading the body."""
+        return self._send_request(node_index, path, None, read_timeout)
 
-    def select_next_node(self) -> None:
-        self._node_index = (self._node_index + 1) % len(self._urls)
+    def replace_node(self, failed_index: int, successor_index: int | None = None) -> None:
+        """Leave the node `failed_index`, unless another thread has. The default successor is the next that answers."""
+        if self.node_index != failed_index:
+            return
+        if successor_index is None:
+            successor_index = self.find_node(self.list_other_nodes(failed_index), "/healthz", lambda _: True)
+        if self.node_index == failed_index:
+            self.node_index = (failed_index + 1) % len(self._urls) if successor_index is None else successor_index
+
+    def list_other_nodes(self, node_index: int) -> list[int]:
+        """Return the indexes of the other nodes, beginning after `node_index`."""
+        return [(node_index + offset) % len(self._urls) for offset in range(1, len(self._urls))]
+
+    def find_node(self, node_indexes: list[int], path: str, is_acceptable: Callable[[JsonObject], bool]) -> int | None:
+        """Return the first node to give an acceptable response to `path`.
+
+        The nodes are asked in order, in overlapping groups that double, so that a silent region costs no timeout.
+        """
+        results: SimpleQueue[int | None] = SimpleQueue()
+
+        def probe_node(node_index: int) -> None:
+            with suppress(AustralisError, HTTPError, ValueError):
+                if is_acceptable(self.open_response(node_index, path, _CONNECT_TIMEOUT_SECONDS).json()):
+                    results.put(node_index)
+                    return
+            results.put(None)
+
+        started_count = failed_count = 0
+        while started_count < len(node_indexes):
+            for node_index in node_indexes[started_count : 2 * started_count + 1]:
+                Thread(target=probe_node, args=(node_index,), daemon=True).start()
+                started_count += 1
+            timeout = _PROBE_INTERVAL_SECONDS if started_count < len(node_indexes) else _CONNECT_TIMEOUT_SECONDS
+            with suppress(Empty):
+                while failed_count < started_count:
+                    if (result := results.get(timeout=timeout)) is not None:
+                        return result
+                    failed_count += 1
+        return None
 
     def close(self) -> None:
         self.closed = True

@@ -12,6 +12,7 @@ import pandas as pd
 
 from australis._encoding import Rows, convert_to_frame, convert_to_times, encode_columns
 from australis._errors import AustralisError
+from australis._iterator_buffer import IteratorBuffer
 from australis._schema import TableDescription
 from australis._time import END, TimeLike, convert_to_nanoseconds, create_timestamp, format_time
 from australis._transport import Transport
@@ -32,6 +33,7 @@ class Writer:
         self._time_column = table.time_column
         self._streams = list(streams)
         self._boundary = boundary
+        self._iterator_buffer = IteratorBuffer()
 
     @property
     def boundary(self) -> pd.Timestamp | None:
@@ -45,7 +47,7 @@ class Writer:
         part of the rows may be committed; repeating the call is safe. The exception is the code `trimmed`: the span
         is committed and `boundary` has advanced, but repeated rows could not be compared with the committed ones.
         """
-        frame, times = self._sort_rows(convert_to_frame(self._table, rows))
+        frame, times = self._sort_rows(convert_to_frame(self._table, self._iterator_buffer.read_rows(rows)))
         end = convert_to_nanoseconds(until, int(times[-1]) + 1 if len(times) else self._boundary)
         if self._boundary == END:
             raise AustralisError("conflict", "the streams are closed")
@@ -101,6 +103,7 @@ class Writer:
             for request in requests:
                 request.result()
         self._boundary = end
+        self._iterator_buffer.discard_rows()
         if trimmed_errors:
             raise trimmed_errors[0]
 

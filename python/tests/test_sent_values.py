@@ -1,0 +1,94 @@
+"""A call that returns has committed exactly the rows and values that it was given."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+from astropy.table import QTable
+from astropy.utils.masked import Masked
+from test_client import SECOND, START, create_table, read_values
+
+from australis import AustralisError, Client
+
+SOURCE_ID = 5853498713190525697
+TIMES = ["2027-01-01T00:00:00", "2027-01-01T00:00:01"]
+MASKED_TABLE = QTable({"ts": TIMES, "id": Masked(np.array([SOURCE_ID, 1]), mask=[False, True])})
+ROWS_BY_KIND = {
+    "arrow": pa.table({"ts": TIMES, "id": [SOURCE_ID, None]}),
+    "polars": pl.DataFrame({"ts": TIMES, "id": [SOURCE_ID, None]}),
+    "masked_table": MASKED_TABLE,
+    "masked_scalars": [dict(row) for row in MASKED_TABLE],
+    "masked_constant": [{"ts": TIMES[0], "id": SOURCE_ID}, {"ts": TIMES[1], "id": np.ma.masked}],
+}
+
+
+def generate_rows() -> Iterator[dict[str, Any]]:
+    return ({"ts": START + index * SECOND, "id": index} for index in range(3))
+
+
+@pytest.mark.parametrize("kind", ROWS_BY_KIND)
+def test_nullable_integers_keep_every_digit(client: Client, kind: str) -> None:
+    writer = create_table(client, kind, "id BIGINT")
+    writer.send_rows(ROWS_BY_KIND[kind])
+    writer.close_streams()
+    assert [row["id"] for row in read_values(client, f"{kind}_all")] == [SOURCE_ID, None]
+
+
+def test_integer_that_pandas_has_rounded_is_refused(client: Client) -> None:
+    writer = create_table(client, "rounded_ids", "id BIGINT")
+    with pytest.raises(AustralisError, match="Int64"):
+        writer.send_rows(pd.DataFrame({"ts": TIMES, "id": [SOURCE_ID, None]}))
+
+
+def test_nan_of_a_nullable_dtype_is_null(client: Client) -> None:
+    writer = create_table(client, "nullable_nan", "snr DOUBLE")
+    values = pd.arrays.ArrowExtensionArray(pa.array([1.5, np.nan], from_pandas=False))
+    writer.send_rows(pd.DataFrame({"ts": TIMES, "snr": values}))
+    writer.close_streams()
+    assert [row["snr"] for row in read_values(client, "nullable_nan_all")] == [1.5, None]
+
+
+def test_time_without_a_zone_is_utc_after_one_with_an_offset(client: Client) -> None:
+    writer = create_table(client, "mixed_zones", "id BIGINT")
+    texts = ["2027-01-01T10:00:00+10:00", "2027-01-01T00:00:00", "2026-12-31 21:00-0300", "2027-01-01"]
+    writer.send_rows([{"ts": text} for text in texts])
+    writer.close_streams()
+    assert [row["ts"] for row in read_values(client, "mixed_zones_all")] == [START] * len(texts)
+
+
+def test_repeated_call_sends_the_rows_of_a_consumed_iterator(client: Client) -> None:
+    writer = create_table(client, "repeated_iterator", "id BIGINT")
+    rows = generate_rows()
+    with pytest.raises(AustralisError, match="not before until"):
+        writer.send_rows(rows, until=START)
+    with pytest.raises(AustralisError, match="consumed"):
+        writer.send_rows((row for row in rows), until=START + 3 * SECOND)
+    writer.send_rows(rows, until=START + 3 * SECOND)
+    writer.close_streams()
+    assert [row["id"] for row in read_values(client, "repeated_iterator_all")] == [0, 1, 2]
+
+
+def test_iterator_that_has_raised_is_refused(client: Client) -> None:
+    def read_rows() -> Iterator[dict[str, Any]]:
+        yield from generate_rows()
+        raise OSError("the file cannot be read")
+
+    writer = create_table(client, "failed_iterator", "id BIGINT")
+    rows = read_rows()
+    with pytest.raises(OSError, match="cannot be read"):
+        writer.send_rows(rows)
+    with pytest.raises(AustralisError, match="consumed"):
+        writer.send_rows(rows, until=START + 9 * SECOND)
+
+
+def test_consumed_iterator_loads_no_empty_reference_table(client: Client) -> None:
+    client.execute_sql("CREATE REFERENCE TABLE iterated (id BIGINT)")
+    rows = generate_rows()
+    with pytest.raises(AustralisError, match="no such column"):
+        client.load_reference_table("iterated", rows)
+    with pytest.raises(AustralisError, match="consumed"):
+        client.load_reference_table("iterated", rows)
