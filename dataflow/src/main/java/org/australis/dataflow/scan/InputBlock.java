@@ -31,6 +31,7 @@ final class InputBlock implements FragmentInput {
         return span.from() <= time
                 && time < span.to()
                 && key.partition().equals(input.getKey().partition())
+                && key.rowsEnd() == input.getKey().rowsEnd()
                 && key.streamIndexes().equals(input.getKey().streamIndexes());
     }
 
