@@ -198,11 +198,18 @@ class StreamAdministrationTest {
     void refusesInvalidDefinitions() {
         cluster.createSite(0, HOME);
         Map<String, NewStream> streamsByError = Map.of(
-                "stream '1' already exists", new NewStream("01", "0", HOME, null, false),
-                "column 'stream_id'", new NewStream("beam", "0", HOME, null, false),
-                "unknown region", new NewStream("9", "9", "mars", null, false),
-                "its site '0' is in region r01", new NewStream("9", "0", "r02", null, false),
-                "needs a site", new NewStream("9", "", HOME, null, false));
+                "stream '1' already exists",
+                new NewStream("01", "0", HOME, null, false),
+                "column 'stream_id'",
+                new NewStream("beam", "0", HOME, null, false),
+                "unknown region",
+                new NewStream("9", "9", "mars", null, false),
+                "its site '0' is in region r01",
+                new NewStream("9", "0", "r02", null, false),
+                "same value as the site '0'",
+                new NewStream("9", "00", "r02", null, false),
+                "needs a site",
+                new NewStream("9", "", HOME, null, false));
 
         streamsByError.forEach((text, stream) ->
                 assertThatThrownBy(() -> create(List.of(stream))).hasMessageContaining(text));

@@ -62,6 +62,14 @@ public final class StreamColumns {
         return siteValues;
     }
 
+    /** Returns a key that is equal for the streams whose sites are the same value of the site column, such as 1 and 01. */
+    public Object getSiteKey(int streamIndex) {
+        String site = streams.get(streamIndex).site();
+        return table.siteColumn() < 0 || site.isEmpty() || siteValues instanceof Column.Bytes
+                ? site
+                : getNumber(siteValues, streamIndex);
+    }
+
     /** Returns the index of the newest stream that has the value of {@code column} at {@code row}, or -1. */
     public int findStreamIndex(Column column, int row) {
         if (column.isNull(row)) {

@@ -51,6 +51,7 @@ final class StreamDefinitions {
         StreamColumns columns = new StreamColumns(table.definition(), allStreams);
         Set<String> names = new HashSet<>();
         Map<String, String> regionsBySite = new HashMap<>();
+        Map<Object, String> sitesByKey = new HashMap<>();
         Map<String, Integer> countsByRegion = new HashMap<>();
         for (int index = 0; index < allStreams.size(); index++) {
             TableEntry.Stream stream = allStreams.get(index);
@@ -60,6 +61,15 @@ final class StreamDefinitions {
             if (!names.add(stream.name()) || newestIndex != index) {
                 throw createDuplicateError(table.definition().name(), stream.name());
             }
+            String firstSite = sitesByKey.computeIfAbsent(columns.getSiteKey(index), _ -> stream.site());
+            // A table of an earlier release can already have both spellings.
+            if (index >= table.streams().size()
+                    && !regionsBySite.containsKey(stream.site())
+                    && !firstSite.equals(stream.site())) {
+                throw AustralisException.invalid("stream '" + stream.name() + "' has the site '" + stream.site()
+                        + "', which is the same value as the site '" + firstSite + "'; use that spelling");
+            }
+
             String siteRegion = regionsBySite.computeIfAbsent(stream.site(), _ -> stream.region());
             if (!stream.site().isEmpty() && !siteRegion.equals(stream.region())) {
                 throw AustralisException.invalid("stream '" + stream.name() + "' is in region " + stream.region()
