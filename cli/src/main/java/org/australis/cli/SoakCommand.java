@@ -6,11 +6,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.australis.simulation.invariant.ViolationError;
+import org.australis.simulation.membership.MembershipSimulation;
 import org.australis.simulation.overload.OverloadSimulation;
 import org.australis.simulation.overload.Trigger;
 import org.australis.simulation.random.FaultKind;
 import org.australis.simulation.random.RandomSimulation;
+import org.australis.simulation.random.SeededSimulation;
 import org.australis.simulation.random.Soak;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,6 +68,12 @@ final class SoakCommand implements Callable<Integer> {
                     "The causes of overload, which the seeds take in turn: ${COMPLETION-CANDIDATES}. Default: all.")
     List<Trigger> triggers = List.of(Trigger.values());
 
+    @Option(
+            names = "--streams",
+            description = "Instead of the default workload, run overlapping, refused and timed-out statements"
+                    + " that create, pause and close streams, and check every record.")
+    boolean changesStreams;
+
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
@@ -80,6 +89,13 @@ final class SoakCommand implements Callable<Integer> {
         if (seedCount < 1 || threadCount < 1) {
             throw new ParameterException(spec.commandLine(), "COUNT and --threads must be at least 1");
         }
+        if (changesStreams
+                && Stream.of("--overload", "--faults", "--default-capacities")
+                        .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
+            throw new ParameterException(
+                    spec.commandLine(),
+                    "--streams cannot be combined with --overload, --faults or --default-capacities");
+        }
         if (utilizationPercent != null) {
             validateOverloadOptions(utilizationPercent);
         } else if (spec.commandLine().getParseResult().hasMatchedOption("--triggers")) {
@@ -88,14 +104,7 @@ final class SoakCommand implements Callable<Integer> {
         configureLogging();
         PrintWriter output = spec.commandLine().getOut();
         Soak.Result result = Soak.runSeeds(
-                firstSeed,
-                seedCount,
-                seed -> utilizationPercent == null
-                        ? new RandomSimulation(seed, faultKinds, !usesDefaultCapacities)
-                        : new OverloadSimulation(seed, utilizationPercent, triggers, output::println),
-                threadCount,
-                timeLimit,
-                failure -> {
+                firstSeed, seedCount, seed -> createSimulation(seed, output), threadCount, timeLimit, failure -> {
                     output.println(
                             "FAILED (" + ViolationError.findSeverity(failure).getLabel() + ") " + failure.getMessage());
                     if (tracing) {
@@ -112,6 +121,15 @@ final class SoakCommand implements Callable<Integer> {
                         .collect(Collectors.joining(", ")),
                 result.traceHash());
         return result.getFailureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private SeededSimulation createSimulation(long seed, PrintWriter output) {
+        if (changesStreams) {
+            return new MembershipSimulation(seed);
+        }
+        return utilizationPercent == null
+                ? new RandomSimulation(seed, faultKinds, !usesDefaultCapacities)
+                : new OverloadSimulation(seed, utilizationPercent, triggers, output::println);
     }
 
     private void validateOverloadOptions(int percent) {
