@@ -82,6 +82,7 @@ public final class IngestService implements LocalPartitions {
         rpc.register(
                 StreamMethods.DESCRIBE,
                 request -> coordinate(request.id(), coordinator -> coordinator.describe(request)));
+        rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinator::getBoundaries));
         rpc.register(
                 StreamMethods.FENCE,
                 request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));

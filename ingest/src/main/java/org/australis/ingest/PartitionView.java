@@ -29,6 +29,9 @@ public interface PartitionView {
         /** Returns the first time in {@code (from, limit]} at which a gap in the received spans begins or ends. */
         long findCoverageChange(long from, long limit);
 
+        /** Returns a time after every committed row. */
+        long getRowsEnd();
+
         boolean isPaused();
 
         /**

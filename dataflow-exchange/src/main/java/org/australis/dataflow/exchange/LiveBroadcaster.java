@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
@@ -112,6 +113,18 @@ public final class LiveBroadcaster {
                 new FeedMessage.Data(segment.loadIntoMemory(), originNanos, isRevision),
                 segment.to(),
                 segment.estimateBytes());
+    }
+
+    /** Pushes the span from the stable frontier to {@code frontier} as stable and without rows, which saves its fetch. */
+    public void publishEmptySpan(long frontier) {
+        if (frontier > stableFrontier) {
+            pushedLastStableSegment = true;
+            publish(Segment.create(stableFrontier, frontier, Batch.EMPTY, List.of()), OriginTimeline.NO_ORIGIN, false);
+        }
+    }
+
+    public long getStableFrontier() {
+        return stableFrontier;
     }
 
     /** Declares that the tentative segments of a span are stable, and with them everything before it. */

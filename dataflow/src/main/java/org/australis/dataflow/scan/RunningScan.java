@@ -187,6 +187,10 @@ final class RunningScan implements FeedProvider, FragmentOutput {
 
     @Override
     public void emit(EncodedBucket bucket, long originNanos, boolean isRevision) {
+        if (bucket.bucket().isStable() && tryPublishPause(bucket.bucket().to())) {
+            return;
+        }
+
         for (int output = 0; output < broadcasters.size(); output++) {
             Segment segment = output < program.outputCount()
                     ? bucket.segments().get(output)
@@ -212,7 +216,19 @@ final class RunningScan implements FeedProvider, FragmentOutput {
 
     @Override
     public void announceSkippedBacklog(long frontier) {
-        broadcasters.forEach(broadcaster -> broadcaster.announceStableFrontier(frontier));
+        if (!tryPublishPause(frontier)) {
+            broadcasters.forEach(broadcaster -> broadcaster.announceStableFrontier(frontier));
+        }
+    }
+
+    /** The spans of a pause have no origin, but they are no backlog: consumers wait for them against the deadlines of other input. */
+    private boolean tryPublishPause(long frontier) {
+        if (!input.isPausedSince(program.findWarmUpStart(broadcasters.getFirst().getStableFrontier()))) {
+            return false;
+        }
+
+        broadcasters.forEach(broadcaster -> broadcaster.publishEmptySpan(frontier));
+        return true;
     }
 
     @Override

@@ -139,6 +139,14 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         return describeStreams(MissingInput.Cause.SILENT, ScanInput::isActive);
     }
 
+    /** Returns whether the unclosed streams are all paused, and no stream has a row at or after {@code time}. */
+    boolean isPausedSince(long time) {
+        return channels.stream()
+                        .map(StreamChannel::stream)
+                        .allMatch(stream -> !isActive(stream) && stream.getRowsEnd() <= time)
+                && channels.stream().anyMatch(channel -> channel.stream().isPaused());
+    }
+
     private static boolean isActive(PartitionView.StreamView stream) {
         return stream.getCommittedFrontier() != Timestamps.END && !stream.isPaused();
     }

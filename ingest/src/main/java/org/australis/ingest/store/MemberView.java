@@ -340,6 +340,11 @@ public final class MemberView implements PartitionView {
         }
 
         @Override
+        public long getRowsEnd() {
+            return store.getCommitted().getStream(index).getRowsEnd();
+        }
+
+        @Override
         public boolean isPaused() {
             return store.getCommitted().getStream(index).getState() == StreamState.PAUSED;
         }

@@ -1,18 +1,24 @@
 package org.australis.ingest.streams;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
+import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.io.Futures;
+import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.StreamState;
@@ -20,6 +26,7 @@ import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
 import org.australis.ingest.state.PartitionState;
+import org.australis.ingest.state.StreamProgress;
 import org.australis.ingest.state.StreamSpan;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * On the primary, logs empty, abandoned spans for paused streams, so that queries do not wait for them. A paused stream follows
  * the median of the active ones: a few that are down do not hold it back, and a few with a fast clock do not make it
- * refuse rows after it is resumed.
+ * refuse rows after it is resumed. It also keeps up with the other input of each query that reads it, in any table.
  */
 public final class PauseFiller {
     private static final Logger LOG = LoggerFactory.getLogger(PauseFiller.class);
@@ -38,18 +45,42 @@ public final class PauseFiller {
     private final Catalog catalog;
     private final Member member;
     private final PartitionCaller caller;
-    private final Map<PartitionId, StreamMethods.Description> remoteDescriptions = new HashMap<>();
+    private final Scheduler scheduler;
+    private final Map<PartitionId, StreamMethods.Boundaries> remoteBoundaries = new HashMap<>();
     private final Set<PartitionId> pendingPartitions = new HashSet<>();
 
+    /** The other partitions that the current poll has needed. */
+    private final Set<PartitionId> neededPartitions = new LinkedHashSet<>();
+
+    private List<QueryInput> queryInputs = List.of();
+    private long queryInputsVersion = -1;
+    private boolean isListingInputs;
+
     public PauseFiller(Endpoint endpoint, Catalog catalog, Member member) {
+        scheduler = endpoint.scheduler();
         this.catalog = catalog;
         this.member = member;
         caller = new PartitionCaller(endpoint, catalog);
     }
 
-    /** Returns the boundaries of the active streams, or null if no stream is active. */
-    static @Nullable SiteTimes findActiveTimes(PartitionState state, long clockTime) {
-        return state.findStreams(StreamState.ACTIVE).isEmpty() ? null : SiteTimes.computeActive(state, clockTime);
+    static StreamMethods.Boundaries computeBoundaries(PartitionState state, long clockTime) {
+        Map<String, Long> activeBoundaries = new LinkedHashMap<>();
+        Map<String, Long> rowsEnds = new LinkedHashMap<>();
+        for (StreamProgress stream : state.getStreams()) {
+            if (stream.getState() == StreamState.ACTIVE) {
+                long boundary = stream.getCoverage().getLastBoundary();
+                activeBoundaries.put(
+                        stream.getDefinition().name(),
+                        boundary == Timestamps.END ? stream.getCoverage().getFrontier() : boundary);
+            } else {
+                rowsEnds.put(stream.getDefinition().name(), stream.getRowsEnd());
+            }
+        }
+        return new StreamMethods.Boundaries(
+                SiteTimes.computeLatest(state, clockTime),
+                activeBoundaries.isEmpty() ? null : SiteTimes.computeActive(state, clockTime),
+                activeBoundaries,
+                rowsEnds);
     }
 
     static void fillStreams(Primary primary, PartitionState logged, BitSet streams, long time, boolean abandoned) {
@@ -62,24 +93,87 @@ public final class PauseFiller {
         PartitionState logged = member.getStore().getLogged();
         BitSet pausedStreams = logged.findStreams(StreamState.PAUSED);
         if (pausedStreams.isEmpty()) {
-            remoteDescriptions.clear();
+            remoteBoundaries.clear();
+            queryInputs = List.of();
+            queryInputsVersion = -1;
             return;
         }
-        fillStreams(primary, logged, pausedStreams, findFillTime(logged), true);
+        updateQueryInputs();
+        neededPartitions.clear();
+        groupByFillTime(logged, pausedStreams)
+                .forEach((time, streams) -> fillStreams(primary, logged, streams, time, true));
+        remoteBoundaries.keySet().retainAll(neededPartitions);
+        requestRemoteBoundaries();
     }
 
-    private long findFillTime(PartitionState logged) {
+    private Map<Long, BitSet> groupByFillTime(PartitionState logged, BitSet pausedStreams) {
+        PartitionId ownId = member.getEntry().id();
         long clockTime = member.getClocks().getMedianTime();
-        SiteTimes local = findActiveTimes(logged, clockTime);
+        StreamMethods.Boundaries own = computeBoundaries(logged, clockTime);
+        long[] fillTimes = new long[logged.getStreams().size()];
+        long tableTime = findTableTime(own);
+        Arrays.fill(fillTimes, tableTime);
+        for (QueryInput input : queryInputs) {
+            long time = input.findFillTime(ownId, id -> id.equals(ownId) ? own : findRemoteBoundaries(id), clockTime);
+            if (time > tableTime) {
+                input.streams().getOrDefault(ownId, Set.of()).stream()
+                        .mapToInt(logged::findStreamIndex)
+                        .filter(index -> index >= 0)
+                        .forEach(index -> fillTimes[index] = Math.max(fillTimes[index], time));
+            }
+        }
+
+        Map<Long, BitSet> streamsByTime = new TreeMap<>();
+        pausedStreams.stream()
+                .forEach(index -> streamsByTime
+                        .computeIfAbsent(fillTimes[index], _ -> new BitSet())
+                        .set(index));
+        return streamsByTime;
+    }
+
+    private void updateQueryInputs() {
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        if (isListingInputs || snapshot.getVersion() == queryInputsVersion) {
+            return;
+        }
+
+        isListingInputs = true;
+        PartitionId id = member.getEntry().id();
+        Futures.addCallbacks(
+                scheduler.offload(() -> QueryInput.listInputs(snapshot, id)),
+                inputs -> {
+                    isListingInputs = false;
+                    queryInputs = inputs;
+                    queryInputsVersion = snapshot.getVersion();
+                },
+                error -> {
+                    isListingInputs = false;
+                    LOG.warn("Cannot list the queries that read {}: {}", id, error.getMessage());
+                });
+    }
+
+    /** Returns the last answer of a partition, and makes this poll ask it again. */
+    private StreamMethods.@Nullable Boundaries findRemoteBoundaries(PartitionId id) {
+        neededPartitions.add(id);
+        return remoteBoundaries.get(id);
+    }
+
+    /** Returns the time that the table's other streams have reached, whichever queries read them. */
+    private long findTableTime(StreamMethods.Boundaries own) {
+        SiteTimes local = own.active();
         if (local != null && !local.isAllImplausible() && hasResponsiveSource()) {
             return local.resolveTime();
         }
         List<PartitionEntry> partitions = PartitionCaller.listPartitions(
                 catalog.getSnapshot(), member.getEntry().id().table());
-        requestRemoteDescriptions(partitions);
-        boolean hasAllDescriptions = remoteDescriptions.size() == partitions.size() - 1;
-        List<SiteTimes> active = new ArrayList<>(remoteDescriptions.values().stream()
-                .map(StreamMethods.Description::active)
+        List<StreamMethods.Boundaries> remote = partitions.stream()
+                .map(PartitionEntry::id)
+                .filter(id -> !id.equals(member.getEntry().id()))
+                .flatMap(id -> Stream.ofNullable(findRemoteBoundaries(id)))
+                .toList();
+        boolean hasAllDescriptions = remote.size() == partitions.size() - 1;
+        List<SiteTimes> active = new ArrayList<>(remote.stream()
+                .map(StreamMethods.Boundaries::active)
                 .filter(Objects::nonNull)
                 .toList());
         long plausibleTime = SiteTimes.findMedian(active.stream().mapToLong(SiteTimes::plausibleTime));
@@ -93,10 +187,9 @@ public final class PauseFiller {
         }
         if (active.isEmpty()) {
             // The table has no active stream, so queries may finish the input of the closed ones.
-            return SiteTimes.resolveLatest(Stream.concat(
-                            Stream.of(SiteTimes.computeLatest(logged, clockTime)),
-                            remoteDescriptions.values().stream().map(StreamMethods.Description::latest))
-                    .toList());
+            return SiteTimes.resolveLatest(
+                    Stream.concat(Stream.of(own.latest()), remote.stream().map(StreamMethods.Boundaries::latest))
+                            .toList());
         }
         return SiteTimes.mergePartitions(active, plausibleTime).resolveTime();
     }
@@ -108,24 +201,18 @@ public final class PauseFiller {
                 .anyMatch(index -> views.get(index).isSourceResponsive());
     }
 
-    private void requestRemoteDescriptions(List<PartitionEntry> partitions) {
-        PartitionId ownId = member.getEntry().id();
-        for (PartitionEntry entry : partitions) {
-            PartitionId id = entry.id();
-            if (!id.equals(ownId) && pendingPartitions.add(id)) {
+    private void requestRemoteBoundaries() {
+        for (PartitionId id : neededPartitions) {
+            if (pendingPartitions.add(id)) {
                 Futures.addCallbacks(
-                        caller.call(
-                                id,
-                                StreamMethods.DESCRIBE,
-                                new StreamMethods.DescribeRequest(id, false),
-                                REMOTE_TIMEOUT_NANOS),
-                        description -> {
+                        caller.call(id, StreamMethods.GET_BOUNDARIES, id, REMOTE_TIMEOUT_NANOS),
+                        boundaries -> {
                             pendingPartitions.remove(id);
-                            remoteDescriptions.put(id, description);
+                            remoteBoundaries.put(id, boundaries);
                         },
                         error -> {
                             pendingPartitions.remove(id);
-                            remoteDescriptions.remove(id);
+                            remoteBoundaries.remove(id);
                             LOG.debug("Cannot read the frontier of {}: {}", id, error.getMessage());
                         });
             }

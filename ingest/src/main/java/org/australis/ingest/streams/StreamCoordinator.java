@@ -39,9 +39,7 @@ public final class StreamCoordinator {
 
     public CompletableFuture<StreamMethods.Description> describe(StreamMethods.DescribeRequest request) {
         PartitionState committed = store.getCommitted();
-        if (!member.isMember() || committed.getStreams().isEmpty()) {
-            throw createUnavailableError("the node has no copy");
-        }
+        requireCopy();
         long clockTime = member.getClocks().getMedianTime();
         long syncNanos = member.getMaxSyncNanos();
         List<ClusterStatus.StreamStatus> statuses = new ArrayList<>();
@@ -66,10 +64,20 @@ public final class StreamCoordinator {
                     clockTime,
                     getRefusedTime.applyAsLong(index)));
         }
-        return CompletableFuture.completedFuture(new StreamMethods.Description(
-                SiteTimes.computeLatest(store.getLogged(), clockTime),
-                PauseFiller.findActiveTimes(store.getLogged(), clockTime),
-                statuses));
+        return CompletableFuture.completedFuture(
+                new StreamMethods.Description(SiteTimes.computeLatest(store.getLogged(), clockTime), statuses));
+    }
+
+    public CompletableFuture<StreamMethods.Boundaries> getBoundaries() {
+        requireCopy();
+        return CompletableFuture.completedFuture(PauseFiller.computeBoundaries(
+                store.getLogged(), member.getClocks().getMedianTime()));
+    }
+
+    private void requireCopy() {
+        if (!member.isMember() || store.getCommitted().getStreams().isEmpty()) {
+            throw createUnavailableError("the node has no copy");
+        }
     }
 
     public CompletableFuture<StreamMethods.FenceResult> commitFence(StreamMethods.FenceRequest request) {

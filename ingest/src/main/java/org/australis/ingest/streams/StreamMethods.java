@@ -1,6 +1,7 @@
 package org.australis.ingest.streams;
 
 import java.util.List;
+import java.util.Map;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.ingest.StreamState;
@@ -13,6 +14,10 @@ public final class StreamMethods {
     /** Any member answers. */
     public static final RpcMethod<DescribeRequest, Description> DESCRIBE =
             new RpcMethod<>("ingest_describe", DescribeRequest.class, Description.class);
+
+    /** Any member answers. */
+    public static final RpcMethod<PartitionId, Boundaries> GET_BOUNDARIES =
+            new RpcMethod<>("ingest_get_boundaries", PartitionId.class, Boundaries.class);
 
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
@@ -28,12 +33,21 @@ public final class StreamMethods {
     /** The request of {@link #DESCRIBE}. */
     public record DescribeRequest(PartitionId id, boolean includeStreams) {}
 
+    /** One member's view of a partition. */
+    public record Description(SiteTimes latest, List<ClusterStatus.StreamStatus> streams) {}
+
     /**
-     * One member's view of a partition.
+     * What paused streams follow.
      *
-     * @param active what paused streams of other partitions follow; null if no stream is active
+     * @param active null if no stream is active
+     * @param activeBoundaries the last boundary of each active stream, by name
+     * @param rowsEnds a time after every row of each other stream, by name
      */
-    public record Description(SiteTimes latest, @Nullable SiteTimes active, List<ClusterStatus.StreamStatus> streams) {}
+    public record Boundaries(
+            SiteTimes latest,
+            @Nullable SiteTimes active,
+            Map<String, Long> activeBoundaries,
+            Map<String, Long> rowsEnds) {}
 
     /** Commits a fence. */
     public record FenceRequest(PartitionId id, long membershipVersion) {}

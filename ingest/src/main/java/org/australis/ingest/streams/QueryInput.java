@@ -1,0 +1,92 @@
+package org.australis.ingest.streams;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.PartitionId;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.QueryPlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The streams that one or more running queries read, by partition.
+ *
+ * @param streams the names of all of them
+ * @param eventStreams without the versions of temporal joins, which can be dated far ahead
+ */
+record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<String>> eventStreams) {
+    /** Returns the distinct inputs of the queries that read {@code partition}. It is pure and may be slow. */
+    static List<QueryInput> listInputs(CatalogSnapshot snapshot, PartitionId partition) {
+        return TableReaders.listQueries(snapshot, partition.table()).stream()
+                .map(query -> findInput(snapshot, query))
+                .filter(input -> input.streams().containsKey(partition))
+                .distinct()
+                .toList();
+    }
+
+    /**
+     * Returns how far the paused streams of {@code partition} must be filled so that the queries do not wait for them: to
+     * the slowest active stream, or else past all rows.
+     *
+     * @param boundaries returns null for a partition that has not answered. Other partitions are asked only if the
+     *     queries read no active stream in {@code partition}.
+     */
+    long findFillTime(
+            PartitionId partition,
+            Function<PartitionId, StreamMethods.@Nullable Boundaries> boundaries,
+            long clockTime) {
+        Set<String> activeNames = Objects.requireNonNull(boundaries.apply(partition))
+                .activeBoundaries()
+                .keySet();
+        boolean hasLocalInput =
+                eventStreams.getOrDefault(partition, Set.of()).stream().anyMatch(activeNames::contains);
+        long minBoundary = Timestamps.END;
+        long rowsEnd = Timestamps.BEGINNING;
+        List<SiteTimes> latestTimes = new ArrayList<>();
+        for (PartitionId id : hasLocalInput ? Set.of(partition) : eventStreams.keySet()) {
+            StreamMethods.Boundaries known = boundaries.apply(id);
+            if (known != null) {
+                latestTimes.add(known.latest());
+                for (String name : eventStreams.getOrDefault(id, Set.of())) {
+                    minBoundary = Math.min(minBoundary, known.activeBoundaries().getOrDefault(name, Timestamps.END));
+                    rowsEnd = Math.max(rowsEnd, known.rowsEnds().getOrDefault(name, Timestamps.BEGINNING));
+                }
+            }
+        }
+        if (minBoundary == Timestamps.END && latestTimes.size() < eventStreams.size()) {
+            return Timestamps.BEGINNING;
+        }
+
+        long time = minBoundary == Timestamps.END ? rowsEnd : minBoundary;
+        // Only a majority of the sites moves a paused stream beyond the clock.
+        long limit = Math.max(clockTime, SiteTimes.resolveLatest(latestTimes));
+        return SiteTimes.isImplausible(time, limit) ? Timestamps.BEGINNING : Math.min(time, limit);
+    }
+
+    private static QueryInput findInput(CatalogSnapshot snapshot, QueryEntry query) {
+        QueryInput input = new QueryInput(new LinkedHashMap<>(), new LinkedHashMap<>());
+        List<QueryStreams.Scan> scans = QueryStreams.find(snapshot, query).scans();
+        for (int scan = 0; scan < scans.size(); scan++) {
+            boolean hasVersions = query.plan().readsVersions(new QueryPlan.StageInput(true, scan));
+            for (TableEntry.Stream stream : scans.get(scan).streams()) {
+                PartitionId id = new PartitionId(query.plan().scans().get(scan).table(), stream.region());
+                input.streams().computeIfAbsent(id, _ -> new HashSet<>()).add(stream.name());
+                if (!hasVersions) {
+                    input.eventStreams()
+                            .computeIfAbsent(id, _ -> new HashSet<>())
+                            .add(stream.name());
+                }
+            }
+        }
+        return input;
+    }
+}

@@ -1,0 +1,83 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.MILLISECOND;
+import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ScriptedCluster.MARKERS;
+
+import java.util.List;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.protocol.admin.ClusterStatus;
+import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.simulation.history.SourceHistory;
+import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No query waits for a paused stream. */
+class PausedStreamTest {
+    @Test
+    void onlyStreamOfATableFollowsTheOtherInputOfItsQuery() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.createStream(MARKERS, 2);
+        RecordReader reader = script.createQuery(
+                "stream_ids", "replicas = 2", "SELECT stream_id FROM readings UNION ALL SELECT stream_id FROM markers");
+        script.cluster.executeSql("ALTER STREAM '2' INTO markers PAUSE");
+
+        script.commitSegment(1, 0, 10, new Reading(5, 0));
+        script.waitUntilStable(reader, 10);
+        script.cluster.executeSql("ALTER STREAM '2' INTO markers RESUME");
+        script.commitSegment(2, 10, 20, new Reading(10, 0));
+        script.commitSegment(1, 10, 20);
+        script.waitUntilStable(reader, 20);
+
+        assertThat(reader.formatStableValues()).containsExactly("[1]", "[2]");
+    }
+
+    @Test
+    void silentNeighbourThatTheQueryExcludesHoldsNothingBack() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 2);
+        script.cluster.executeSql("CREATE STREAM '3' INTO readings WITH (region = 'r2', paused = true);"
+                + "CREATE STREAM '4' INTO readings WITH (region = 'r2', paused = true)");
+        RecordReader reader = script.createQuery(
+                "stream_ids", "replicas = 2", "SELECT stream_id FROM readings WHERE stream_id IN (1, 3)");
+        script.commitSegment(2, 0, 2);
+
+        script.commitSegment(1, 0, 10, new Reading(5, 0));
+        script.waitUntilStable(reader, 10);
+
+        assertThat(reader.formatStableValues()).containsExactly("[1]");
+        // No query needs stream 4, so less of it is abandoned.
+        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("")).streams())
+                .extracting(ClusterStatus.StreamStatus::committedFrontier)
+                .containsExactly(10 * SECOND, 2 * SECOND, 10 * SECOND, 2 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {110, 140, 170})
+    void tightBoundStaysStableWhileAWholeRegionIsPaused(int roundTripMillis) {
+        SimulatedWorld world = new SimulatedWorld(2);
+        world.getNetwork().setDefaultRoundTrips(MILLISECOND, roundTripMillis * MILLISECOND);
+        Simulation simulation = new Simulation(
+                world,
+                Scenarios.THREE_REGIONS,
+                List.of(Scenarios.EVENTS.withMaxDelay(SECOND), Scenarios.TUMBLE.withMaxDelay(SECOND)));
+        for (int site : List.of(4, 5)) {
+            SourceHistory source = simulation.getSource(site);
+            source.beginDraining();
+            world.runUntil(source::isDrained, 30 * SECOND);
+            source.stopSending();
+            simulation.getCluster().executeSql("ALTER SITE '" + site + "' PAUSE");
+        }
+        simulation.runFor(10 * SECOND);
+        long from = simulation.getEventTime();
+
+        simulation.runFor(15 * SECOND);
+
+        assertThat(simulation.getSubscribers()).allSatisfy(subscriber -> {
+            assertThat(subscriber.countEvents(QueryEvent.Tentative.class, from)).isZero();
+            assertThat(subscriber.getStableFrontier()).isGreaterThan(from + 13 * SECOND);
+        });
+    }
+}
