@@ -2,6 +2,7 @@ package org.australis.ingest.admission;
 
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -49,6 +50,7 @@ final class SegmentValidator {
         checkColumnTypes(received);
         Column[] values = received.columns().clone();
         int firstStream = streams.nextSetBit(0);
+        requireSize(computeTextBytes(received, firstStream));
         boolean changed = received.findTimeColumn() != table.timeColumn();
         if (streams.cardinality() == 1) {
             changed |= fillNulls(
@@ -64,9 +66,40 @@ final class SegmentValidator {
         }
         checkStreamsAndTimes(rows, firstStream);
         LogEntry.Segment segment = LogEntry.Segment.describe(streams, message.from(), message.to(), rows);
-        return changed
-                ? SegmentRows.encode(segment, rows)
-                : new SegmentRows(segment, rows, EncodedEntry.encode(segment, message.rows()));
+        byte[] encodedRows = changed ? BatchCodec.encode(rows) : message.rows();
+        requireSize(encodedRows.length);
+        return new SegmentRows(segment, rows, EncodedEntry.encode(segment, encodedRows));
+    }
+
+    /** Returns the size of the text once NULL stream and site names are filled in, without allocating them. */
+    private long computeTextBytes(Batch rows, int firstStream) {
+        long byteCount = 0;
+        for (Column column : rows.columns()) {
+            byteCount += column instanceof Column.Bytes text ? text.offsets()[rows.rowCount()] : 0;
+        }
+        return streams.cardinality() > 1
+                ? byteCount
+                : byteCount
+                        + computeFilledBytes(rows, table.streamColumn(), columns.getStreamValues(), firstStream)
+                        + computeFilledBytes(rows, table.siteColumn(), columns.getSiteValues(), firstStream);
+    }
+
+    private static long computeFilledBytes(Batch rows, int column, Column streamValues, int stream) {
+        return column >= 0 && rows.getColumn(column).nulls() != null && streamValues instanceof Column.Bytes names
+                ? names.getLength(stream)
+                        * IntStream.range(0, rows.rowCount())
+                                .filter(rows.getColumn(column)::isNull)
+                                .count()
+                : 0;
+    }
+
+    private void requireSize(long byteCount) {
+        if (byteCount > SourceMessage.MAX_SEGMENT_BYTES) {
+            throw new AustralisException(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    describeError("with their stream and site values, its rows take at least " + byteCount
+                            + " bytes; the limit is " + SourceMessage.MAX_SEGMENT_BYTES));
+        }
     }
 
     private void checkSpan() {
@@ -231,10 +264,14 @@ final class SegmentValidator {
     }
 
     private AustralisException createError(String cause) {
+        return AustralisException.invalid(describeError(cause));
+    }
+
+    private String describeError(String cause) {
         String subject = streams.isEmpty()
                 ? ""
                 : " of stream '"
                         + columns.getStreams().get(streams.nextSetBit(0)).name() + "'";
-        return AustralisException.invalid("segment " + new Span(message.from(), message.to()) + subject + ": " + cause);
+        return "segment " + new Span(message.from(), message.to()) + subject + ": " + cause;
     }
 }

@@ -1,0 +1,65 @@
+package org.australis.ingest.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.core.AustralisException;
+import org.australis.core.batch.BatchBuilder;
+import org.australis.core.batch.BatchCodec;
+import org.australis.core.schema.DataType;
+import org.australis.core.schema.Field;
+import org.australis.core.schema.Schema;
+import org.australis.core.schema.TableDefinition;
+import org.australis.ingest.store.SegmentRows;
+import org.australis.ingest.store.StreamColumns;
+import org.australis.protocol.source.SourceMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Segments that omit a stream column whose value has 60 characters. */
+class SegmentSizeTest {
+    private static final String STREAM = "s".repeat(60);
+    private static final Schema SCHEMA =
+            Schema.of(new Field("ts", DataType.TIMESTAMP), new Field("beam", DataType.VARCHAR));
+
+    @ParameterizedTest
+    @ValueSource(ints = {275_000, 600_000})
+    void limitAppliesToTheFilledRows(int rowCount) {
+        assertThatThrownBy(() -> validateSegment(rowCount))
+                .isInstanceOfSatisfying(
+                        AustralisException.class,
+                        error -> assertThat(error.code()).isEqualTo(AustralisException.Code.LIMIT_EXCEEDED));
+    }
+
+    @Test
+    void filledRowsBelowTheLimitAreAccepted() {
+        assertThat(validateSegment(230_000).encoded().decodeRows().rowCount()).isEqualTo(230_000);
+    }
+
+    private static SegmentRows validateSegment(int rowCount) {
+        BatchBuilder builder = new BatchBuilder(SCHEMA, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            builder.getColumn(0).appendLong(row);
+            builder.getColumn(1).appendNull();
+            builder.endRow(row);
+        }
+        return SegmentValidator.validate(
+                new StreamColumns(
+                        new TableDefinition("events", SCHEMA, false, 0, 1, -1, Map.of()),
+                        List.of(new TableEntry.Stream(STREAM, "", "region", 0, 0))),
+                BitSet.valueOf(new long[] {1}),
+                new SourceMessage.Segment(
+                        1,
+                        List.of(STREAM),
+                        0,
+                        rowCount,
+                        SourceMessage.NO_ORIGIN,
+                        BatchCodec.encode(builder.buildWithTimeColumn(0)),
+                        false));
+    }
+}
