@@ -13,6 +13,7 @@ import org.australis.core.value.Durations;
 import org.australis.ingest.admission.ClockGuard;
 import org.australis.ingest.admission.Sequencer;
 import org.australis.ingest.admission.SourceGateway;
+import org.australis.ingest.log.LogScrubber;
 import org.australis.ingest.replication.EpochGuard;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
@@ -35,6 +36,7 @@ final class HostedPartition implements Member.Listener {
     private final Catalog catalog;
     private final long retentionNanos;
     private final PartitionStore store;
+    private final LogScrubber scrubber;
     private final Member member;
     private final Sequencer sequencer;
     private final SourceGateway gateway;
@@ -61,6 +63,7 @@ final class HostedPartition implements Member.Listener {
         String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
         retentionNanos = retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
         store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
+        scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
         sequencer = new Sequencer(member);
         ClockGuard clockGuard = new ClockGuard(member, endpoint.environment().clock(), this::getClockSkew);
@@ -102,6 +105,10 @@ final class HostedPartition implements Member.Listener {
                 runMaintenance();
             }
             member.poll();
+            if (member.isHistoryComplete()) {
+                store.getView().analyzeGaps();
+            }
+            scrubber.poll();
             gateway.updateIsolation();
             gateway.recordSourceFrames();
             gateway.resumeBacklog();
@@ -154,7 +161,7 @@ final class HostedPartition implements Member.Listener {
         long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);
         store.checkpointAndTrim(retentionStart);
-        store.getLog().scrubNextRecords(endpoint.capacities().blockBytes());
+
         if (member.getEntry().listHolders().size() > 1) {
             store.removeDamagedEntries();
         }

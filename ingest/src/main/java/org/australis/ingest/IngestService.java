@@ -114,7 +114,9 @@ public final class IngestService implements LocalPartitions {
     @Override
     public boolean isHistoryComplete(PartitionId id) {
         Member member = findMember(id);
-        return member != null && member.isHistoryComplete();
+        return member != null
+                && member.isHistoryComplete()
+                && member.getStore().getView().hasAnalyzedGaps();
     }
 
     /** Returns this node's part in a partition, or null if it holds no copy. */

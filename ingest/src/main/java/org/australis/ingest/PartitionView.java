@@ -71,8 +71,11 @@ public interface PartitionView {
      */
     long getFenceTime(long membershipVersion);
 
-    /** Returns the time below which this member cannot read: the rows are trimmed, or not yet copied to it. */
+    /** Returns the time from which this member has all rows. Earlier ones may be trimmed, lost, or not yet copied to it. */
     long getRetainedFrom();
+
+    /** Returns the first time at or after {@code from} at which a step of {@link #findStepEnd} can be read. */
+    long findReadableTime(long from);
 
     /**
      * Returns a time in {@code (from, limit]} up to which there are about {@code maxRowCount} rows or fewer. It prefers

@@ -7,6 +7,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Storage;
@@ -53,6 +54,9 @@ final class BufferedFile implements Storage.File {
     /** The offset in the queue from which the file has {@link #path} on disk. */
     private long pathOffset;
 
+    /** The offset of the last operation that opens the file by its path. */
+    private long openOffset;
+
     private long size;
     /** The first bytes of the file, or null if they have not been read. */
     private byte @Nullable [] head;
@@ -84,7 +88,7 @@ final class BufferedFile implements Storage.File {
             queue.runAndWait(0, createOpenAction());
         } else {
             awaitCapacity(0);
-            queue.submit(0, createOpenAction());
+            openOffset = queue.submit(0, createOpenAction());
         }
         openOnDisk = true;
     }
@@ -101,6 +105,17 @@ final class BufferedFile implements Storage.File {
         }
     }
 
+    /** Returns an action for the writer that deletes the file, unless a queued operation still needs its path. */
+    Runnable createEarlyDeletion() {
+        String currentPath = path;
+        long requiredOffset = Math.max(pathOffset, openOffset);
+        return () -> {
+            if (queue.getCompletedOffset() >= requiredOffset) {
+                context.disk().delete(currentPath);
+            }
+        };
+    }
+
     void recordUnlink() {
         linked = false;
     }
@@ -112,28 +127,42 @@ final class BufferedFile implements Storage.File {
         dirty = true;
     }
 
-    /** See {@link Storage#prefetch}. */
-    void prefetch(long position, int length, Runnable callback) {
+    /** See {@link Storage#prefetch} and {@link Storage#prefetchUncached}. */
+    void prefetch(long position, int length, boolean isUncached, Runnable callback) {
         int byteCount = Math.clamp(size - position, 0, length);
-        if (index.contains(position, position + byteCount)) {
+        if (!isUncached && index.contains(position, position + byteCount)) {
             callback.run();
             return;
         }
         byte[] bytes = new byte[byteCount];
         Path absolutePath = context.root().resolve(path);
         long expectedReplacementCount = replacementCount;
-        queue.submit(bytes.length, () -> {
-            boolean isRead = tryRead(absolutePath, position, bytes);
-            context.loop().execute(() -> {
-                prefetchedPosition = position;
-                prefetchedBytes = isRead && replacementCount == expectedReplacementCount ? bytes : null;
-                try {
-                    callback.run();
-                } finally {
-                    prefetchedBytes = null;
-                }
-            });
-        });
+        AtomicBoolean isAnswered = new AtomicBoolean();
+        // Trimming waits for prefetches, so they must not wait for the space that it frees. The caller's read then
+        // blocks.
+        Runnable earlyAnswer = () -> {
+            isAnswered.set(true);
+            context.loop().execute(callback);
+        };
+        queue.submit(
+                bytes.length,
+                () -> {
+                    if (isAnswered.get()) {
+                        return;
+                    }
+                    boolean isRead = (isUncached && DirectReads.tryRead(absolutePath, position, bytes))
+                            || tryRead(absolutePath, position, bytes);
+                    context.loop().execute(() -> {
+                        prefetchedPosition = position;
+                        prefetchedBytes = isRead && replacementCount == expectedReplacementCount ? bytes : null;
+                        try {
+                            callback.run();
+                        } finally {
+                            prefetchedBytes = null;
+                        }
+                    });
+                },
+                earlyAnswer);
         queue.wakeWriter();
     }
 
@@ -141,13 +170,14 @@ final class BufferedFile implements Storage.File {
         FileChannel channel = readChannel;
         readChannel = null;
         if (channel != null) {
-            queue.submit(0, () -> {
+            Runnable closeAction = () -> {
                 try {
                     channel.close();
                 } catch (IOException exception) {
                     throw new UncheckedIOException("cannot close a file in " + context.root(), exception);
                 }
-            });
+            };
+            queue.submit(0, closeAction, closeAction);
         }
     }
 
@@ -248,7 +278,7 @@ final class BufferedFile implements Storage.File {
     private void openOnDisk() {
         if (!openOnDisk) {
             openOnDisk = true;
-            queue.submit(0, createOpenAction());
+            openOffset = queue.submit(0, createOpenAction());
         }
     }
 
@@ -289,6 +319,7 @@ final class BufferedFile implements Storage.File {
         if (position < 0 || position > size - length) {
             throw createReadError(position, length, new EOFException("the file has " + size + " bytes"));
         }
+
         if (head == null && position + length <= HEAD_BYTES) {
             byte[] bytes = new byte[HEAD_BYTES];
             index.read(0, bytes, 0, (int) Math.min(size, HEAD_BYTES), this::readFromDisk);
@@ -299,13 +330,23 @@ final class BufferedFile implements Storage.File {
             headLength = (int) Math.min(length, HEAD_BYTES - position);
             System.arraycopy(head, (int) position, target, offset, headLength);
         }
-        index.read(position + headLength, target, offset + headLength, length - headLength, this::readFromDisk);
+        if (!tryReadPrefetched(position + headLength, target, offset + headLength, length - headLength)) {
+            index.read(position + headLength, target, offset + headLength, length - headLength, this::readFromDisk);
+        }
+    }
+
+    private boolean tryReadPrefetched(long position, byte[] target, int offset, int length) {
+        long prefetchedOffset = position - prefetchedPosition;
+        if (prefetchedBytes == null || prefetchedOffset < 0 || prefetchedOffset + length > prefetchedBytes.length) {
+            return false;
+        }
+        System.arraycopy(prefetchedBytes, (int) prefetchedOffset, target, offset, length);
+        return true;
     }
 
     private void readFromDisk(long position, byte[] target, int offset, int length) {
-        long prefetchedOffset = position - prefetchedPosition;
-        if (prefetchedBytes != null && prefetchedOffset >= 0 && prefetchedOffset + length <= prefetchedBytes.length) {
-            System.arraycopy(prefetchedBytes, (int) prefetchedOffset, target, offset, length);
+
+        if (tryReadPrefetched(position, target, offset, length)) {
             return;
         }
         if (readChannel == null && !linked) {

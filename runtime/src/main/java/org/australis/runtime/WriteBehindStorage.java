@@ -15,7 +15,8 @@ import org.australis.core.io.Storage;
  * FileStorage}. See journal/write-behind.md.
  *
  * <p>Invariant: the disk gets the changes and syncs in the order of the calls. So a kill leaves what a prefix of the calls
- * has written, and that prefix includes every completed sync.
+ * has written, and that prefix includes every completed sync. Only while a write is failing do deletions overtake it,
+ * as they may in any power loss.
  *
  * <p>The event loop waits for the disk only to read bytes that are not in memory, to write while the queue is full, and
  * to write while the disk is nearly full.
@@ -94,7 +95,9 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
         if (tree.exists(key)) {
             Collection<BufferedFile> files = tree.findFiles(key).values();
             files.forEach(BufferedFile::prepareUnlink);
-            queue.submit(0, () -> context.disk().delete(key));
+            List<Runnable> earlyDeletions =
+                    files.stream().map(BufferedFile::createEarlyDeletion).toList();
+            queue.submit(0, () -> context.disk().delete(key), () -> earlyDeletions.forEach(Runnable::run));
             files.forEach(BufferedFile::recordUnlink);
             tree.remove(key);
         }
@@ -130,11 +133,20 @@ final class WriteBehindStorage implements Storage, AutoCloseable {
 
     @Override
     public void prefetch(String path, long position, int length, Runnable callback) {
+        prefetchRange(path, position, length, false, callback);
+    }
+
+    @Override
+    public void prefetchUncached(String path, long position, int length, Runnable callback) {
+        prefetchRange(path, position, length, true, callback);
+    }
+
+    private void prefetchRange(String path, long position, int length, boolean isUncached, Runnable callback) {
         BufferedFile file = tree.findFile(normalizePath(path));
         if (file == null) {
             callback.run();
         } else {
-            file.prefetch(position, length, callback);
+            file.prefetch(position, length, isUncached, callback);
         }
     }
 

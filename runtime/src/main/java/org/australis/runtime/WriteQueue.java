@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: an operation starts only after all earlier ones have succeeded. One that fails with an I/O error is
  * retried, because its caller has already returned. A missing file or any other exception stops the process.
+ * Meanwhile only the <em>early actions</em> of later operations run, so that deletions can free the space that it needs.
  */
 final class WriteQueue implements AutoCloseable {
     /** Counts towards an operation's size. An operation holds under a quarter of this on the heap. */
@@ -37,6 +38,7 @@ final class WriteQueue implements AutoCloseable {
     private record Operation(long offset, Runnable action) {}
 
     private final Queue<Operation> operations = new ConcurrentLinkedQueue<>();
+    private final Queue<Operation> earlyActions = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
     private final AtomicLong submittedOffset = new AtomicLong();
     private final AtomicLong blockedNanos = new AtomicLong();
@@ -86,6 +88,11 @@ final class WriteQueue implements AutoCloseable {
             wakeWriter();
         }
         return offset;
+    }
+
+    /** Like the other overload. {@code earlyAction} runs at most once, before {@code action}, if an earlier operation is failing. */
+    void submit(int byteCount, Runnable action, Runnable earlyAction) {
+        earlyActions.add(new Operation(submit(byteCount, action), earlyAction));
     }
 
     /** Runs {@code action} once, after all queued operations, and throws its I/O error. It blocks. */
@@ -205,6 +212,7 @@ final class WriteQueue implements AutoCloseable {
                 LOG.error("Refusing writes until this succeeds: {}: {}", exception.getMessage(), exception.getCause());
             }
             error = exception;
+            runEarlyActions();
             return false;
         }
         if (error != null) {
@@ -212,8 +220,25 @@ final class WriteQueue implements AutoCloseable {
             error = null;
         }
         completedOffset = operation.offset();
+        for (Operation early = earlyActions.peek();
+                early != null && early.offset() <= completedOffset;
+                early = earlyActions.peek()) {
+            earlyActions.remove();
+        }
         LockSupport.unpark(waiter);
         return true;
+    }
+
+    private void runEarlyActions() {
+        for (Operation early = earlyActions.poll(); early != null; early = earlyActions.poll()) {
+            try {
+                if (early.offset() > completedOffset) {
+                    early.action().run();
+                }
+            } catch (UncheckedIOException exception) {
+                LOG.debug("Leaving a failed early action to its operation: {}", exception.getMessage());
+            }
+        }
     }
 
     private void measureUsableBytes() {

@@ -57,6 +57,11 @@ public interface Storage {
         callback.run();
     }
 
+    /** Like {@link #prefetch}, but the callback reads what the device holds, and not a cached copy. */
+    default void prefetchUncached(String path, long position, int length, Runnable callback) {
+        prefetch(path, position, length, callback);
+    }
+
     /** Returns whether so many writes wait for the disk that further ones may soon block. Omit those that are optional. */
     default boolean isCongested() {
         return false;

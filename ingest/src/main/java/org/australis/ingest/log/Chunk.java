@@ -157,6 +157,11 @@ public final class Chunk {
         return damage;
     }
 
+    /** Returns the size of the sealed chunk without its index. */
+    long getSealedEntryBytes() {
+        return indexPosition;
+    }
+
     boolean isLoaded() {
         return file != null;
     }
@@ -290,7 +295,7 @@ public final class Chunk {
 
     /** Calls back when {@link #verifyNextRecords} will not wait for the disk. */
     void prefetchUnverifiedRecords(int maxBytes, Runnable callback) {
-        storage.prefetch(path, scrubPosition, scrubRecordBytes + maxBytes, callback);
+        storage.prefetchUncached(path, scrubPosition, scrubRecordBytes + maxBytes, callback);
     }
 
     /**

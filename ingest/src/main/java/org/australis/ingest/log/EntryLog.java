@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.australis.core.AustralisException;
@@ -46,8 +47,6 @@ public final class EntryLog {
     private Chunk activeChunk;
     private Chunk contiguousChunk;
     private List<LogGap> gaps = List.of();
-    private long nextScrubIndex;
-    private boolean scrubbing;
 
     /**
      * Opens or creates a log. Call {@link #sync} and wait for it before appending.
@@ -237,27 +236,15 @@ public final class EntryLog {
         updateBounds();
     }
 
-    /**
-     * Verifies about {@code maxBytes} of one sealed chunk once they are in memory. Successive calls cycle through all
-     * sealed chunks. A call does nothing while the previous one waits for the disk.
-     */
-    public void scrubNextRecords(int maxBytes) {
-        if (scrubbing) {
-            return;
-        }
-        Chunk chunk = Objects.requireNonNullElse(chunks.ceilingEntry(nextScrubIndex), chunks.lastEntry())
-                .getValue();
-        if (chunk.equals(activeChunk)) {
-            nextScrubIndex = 0;
-            return;
-        }
-        scrubbing = true;
-        chunk.prefetchUnverifiedRecords(maxBytes, () -> {
-            scrubbing = false;
-            if (holdsSealedChunk(chunk)) {
-                nextScrubIndex = chunk.verifyNextRecords(maxBytes) ? chunk.getEndIndex() : chunk.getFirstIndex();
-            }
-        });
+    /** Returns the first chunk that begins at or after {@code index}, or null if that is the last one. */
+    @Nullable
+    Chunk findOlderChunk(long index) {
+        Map.Entry<Long, Chunk> entry = chunks.ceilingEntry(index);
+        return entry == null || entry.getValue().equals(activeChunk) ? null : entry.getValue();
+    }
+
+    int getChunkCount() {
+        return chunks.size();
     }
 
     /**
@@ -311,6 +298,17 @@ public final class EntryLog {
             }
         }
         return chunks.lastKey();
+    }
+
+    /** Passes on the entries of the chunk at {@code chunkStart} without waiting for the disk, or none if they cannot be read. */
+    public void readIndex(long chunkStart, Consumer<List<LogEntry>> callback) {
+        Chunk chunk = Objects.requireNonNull(chunks.get(chunkStart));
+        if (chunk.isLoaded()) {
+            callback.accept(chunk.getEntries());
+            return;
+        }
+        chunk.prefetchIndex(() -> callback.accept(
+                holdsSealedChunk(chunk) && loadedChunks.tryLoadIndex(chunk) ? chunk.getEntries() : List.of()));
     }
 
     /** Loads the indexes of the last few chunks before {@code endIndex}, without waiting for the disk. */
@@ -435,7 +433,7 @@ public final class EntryLog {
     }
 
     /** A chunk may have been trimmed, truncated or closed during a prefetch. */
-    private boolean holdsSealedChunk(Chunk chunk) {
+    boolean holdsSealedChunk(Chunk chunk) {
         return !groupSync.isClosed() && chunk.equals(chunks.get(chunk.getFirstIndex())) && chunk.getSummary() != null;
     }
 

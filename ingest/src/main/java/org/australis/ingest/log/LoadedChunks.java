@@ -53,7 +53,7 @@ final class LoadedChunks {
         return CompletableFuture.allOf(loads.toArray(CompletableFuture[]::new));
     }
 
-    private boolean tryLoadIndex(Chunk chunk) {
+    boolean tryLoadIndex(Chunk chunk) {
         try {
             recordUse(chunk);
             chunk.getEntries();

@@ -44,6 +44,7 @@ public final class MemberView implements PartitionView {
     private final PartitionStore store;
     private final Clock clock;
     private final Scheduler scheduler;
+    private final IntactSpans intactSpans;
     /** Long enough for a relayed heartbeat, and by default short enough to report a stall within a bound of 1 s. */
     private final long sourceTimeoutNanos;
 
@@ -63,6 +64,7 @@ public final class MemberView implements PartitionView {
         this.store = store;
         clock = environment.clock();
         scheduler = environment.scheduler();
+        intactSpans = new IntactSpans(store, scheduler);
         sourceTimeoutNanos = 5 * environment.timeouts().heartbeatIntervalNanos();
         readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
@@ -95,7 +97,23 @@ public final class MemberView implements PartitionView {
     }
 
     @Override
-    public long findStepEnd(long from, long limit, int maxRowCount) {
+    public long findReadableTime(long from) {
+        return Math.max(from, intactSpans.findSpan(from).from());
+    }
+
+    /** Finds out which rows before the gaps of the log can be read. Call it once no holder can fill them. */
+    public void analyzeGaps() {
+        intactSpans.analyzeGaps();
+    }
+
+    /** Returns whether {@link #findReadableTime} accounts for all gaps of the log. */
+    public boolean hasAnalyzedGaps() {
+        return intactSpans.isCurrent();
+    }
+
+    @Override
+    public long findStepEnd(long from, long requestedLimit, int maxRowCount) {
+        long limit = Math.min(requestedLimit, intactSpans.findSpan(from).to());
         Step step = new Step(from, limit, maxRowCount);
         Long end = stepEnds.get(step);
         if (end == null) {
@@ -133,10 +151,11 @@ public final class MemberView implements PartitionView {
     }
 
     private void requireRetained(long from, long to) {
-        if (from < getRetainedFrom()) {
+        Span intact = intactSpans.findSpan(from);
+        if (from < intact.from() || to > intact.to()) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
-                    "cannot read " + new Span(from, to) + ": this member has no rows before "
+                    "cannot read " + new Span(from, to) + ": this member lacks rows before "
                             + Timestamps.format(getRetainedFrom()));
         }
     }

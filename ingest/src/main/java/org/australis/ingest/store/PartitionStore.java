@@ -244,14 +244,15 @@ public final class PartitionStore {
 
     /** Writes a checkpoint if there is progress, and deletes the oldest rows before {@code time} that one covers. */
     public void checkpointAndTrim(long time) {
+        long trimmableIndex = Math.min(checkpoints.getTrimmableIndex(), trimmedDigests.getStorableIndex());
         if (trimPrefetch == null) {
-            prefetchedEndIndex = log.findTrimEndIndex(checkpoints.getTrimmableIndex(), time);
+            prefetchedEndIndex = log.findTrimEndIndex(trimmableIndex, time);
             trimPrefetch = log.prefetchIndexesBefore(prefetchedEndIndex);
         }
         // The digests come from the indexes of the chunks, so a chunk stays until its index has been read.
         if (trimPrefetch.isDone()) {
             trimPrefetch = null;
-            long maxIndex = Math.min(checkpoints.getTrimmableIndex(), prefetchedEndIndex - 1);
+            long maxIndex = Math.min(trimmableIndex, prefetchedEndIndex - 1);
             trimmedDigests.storeDigests(log.findTrimEndIndex(maxIndex, time));
             log.trim(maxIndex, time);
         }
@@ -297,7 +298,7 @@ public final class PartitionStore {
 
     Batch readRows(long from, long to) {
         List<Batch> batches = new ArrayList<>();
-        log.visitSegments(log.getContiguousStart(), from, to, (index, segment) -> {
+        log.visitSegments(0, from, to, (index, segment) -> {
             Batch batch = rows.readRows(index);
             batches.add(from <= segment.firstRowTime() && segment.rowsEnd() <= to ? batch : batch.slice(from, to));
             return true;
@@ -314,7 +315,7 @@ public final class PartitionStore {
     /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges. */
     List<EntryRange> findCommittedRanges(long from, long to) {
         SpanSet indexes = new SpanSet();
-        log.visitSegments(log.getContiguousStart(), from, to, (index, _) -> {
+        log.visitSegments(0, from, to, (index, _) -> {
             if (index <= committed.getLastIndex()) {
                 indexes.add(index, index + 1);
             }
@@ -338,7 +339,7 @@ public final class PartitionStore {
                         log.findRowCountBound(from, maxRowCount),
                         offers.getLog().findRowCountBound(from, maxRowCount)));
         List<LogEntry.Segment> segments = new ArrayList<>();
-        log.visitSegments(log.getContiguousStart(), from, bound, (_, segment) -> segments.add(segment));
+        log.visitSegments(0, from, bound, (_, segment) -> segments.add(segment));
         if (!offers.isEmpty()) {
             offers.getLog().visitSegments(offers.getFirstIndex(), from, bound, (_, segment) -> {
                 if (!logged.getStream(segment.streams().nextSetBit(0))

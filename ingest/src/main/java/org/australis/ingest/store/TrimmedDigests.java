@@ -65,9 +65,16 @@ final class TrimmedDigests {
         }
     }
 
+    /** Returns the last index whose digest the next call of {@link #storeDigests} can store. A full disk must not delay trimming. */
+    long getStorableIndex() {
+        return log.getContiguousStart()
+                - 1
+                + (pendingFile == null || DiskSpace.measure(storage) == DiskSpace.FULL ? MAX_FILE_ENTRY_COUNT : 0);
+    }
+
     /** Stores the digests of the entries before {@code endIndex}, which are about to be trimmed. */
     void storeDigests(long endIndex) {
-        long firstIndex = Math.max(log.getContiguousStart(), endIndex - MAX_FILE_ENTRY_COUNT);
+        long firstIndex = log.getContiguousStart();
         if (firstIndex >= endIndex || pendingFile != null) {
             return;
         }

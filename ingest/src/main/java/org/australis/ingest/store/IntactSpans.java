@@ -1,0 +1,107 @@
+package org.australis.ingest.store;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.io.Scheduler;
+import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
+import org.australis.core.time.Timestamps;
+import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.LogEntry;
+import org.australis.ingest.log.LogGap;
+import org.australis.ingest.state.StreamProgress;
+
+/**
+ * The times before a lost entry whose rows are all in the log. The span of a lost entry is unknown, so a time is intact only
+ * if, for each stream that may have rows then, a segment that the log holds covers it.
+ */
+final class IntactSpans {
+    private final PartitionStore store;
+    private final EntryLog log;
+    private final Scheduler scheduler;
+
+    /** The gaps for which {@link #spans} holds. */
+    private List<LogGap> analyzedGaps = List.of();
+
+    private SpanSet spans = new SpanSet();
+    private boolean isAnalyzing;
+
+    IntactSpans(PartitionStore store, Scheduler scheduler) {
+        this.store = store;
+        this.scheduler = scheduler;
+        log = store.getLog();
+    }
+
+    /** Returns whether every gap that follows a chunk has been analyzed. */
+    boolean isCurrent() {
+        return log.getGaps().stream().allMatch(gap -> gap.firstIndex() == 1 || analyzedGaps.contains(gap));
+    }
+
+    /** Starts to read the indexes of the chunks before the last gap, unless the result is current. */
+    void analyzeGaps() {
+        if (!isAnalyzing && !isCurrent()) {
+            isAnalyzing = true;
+            collectCoverage(log.getGaps(), log.getContiguousStart(), new HashMap<>());
+        }
+    }
+
+    /** Returns the first span that ends after {@code time} and whose rows are all in the log. */
+    Span findSpan(long time) {
+        long retainedFrom = log.getRetainedFrom();
+        if (time < retainedFrom && !spans.isEmpty() && isCurrent()) {
+            long from = log.getGaps().stream()
+                    .filter(gap -> gap.firstIndex() == 1)
+                    .mapToLong(LogGap::rowsEnd)
+                    .reduce(time, Math::max);
+            List<Span> laterSpans = from < retainedFrom ? spans.intersect(from, retainedFrom) : List.of();
+            if (!laterSpans.isEmpty()) {
+                return laterSpans.getFirst();
+            }
+        }
+        return new Span(retainedFrom, Timestamps.END);
+    }
+
+    private void collectCoverage(List<LogGap> gaps, long endIndex, Map<BitSet, SpanSet> coverageByStreams) {
+        long chunkStart = log.findChunkStart(log.findHeldEnd(endIndex) - 1);
+        if (chunkStart == 0) {
+            spans = computeSpans(coverageByStreams);
+            analyzedGaps = gaps;
+            isAnalyzing = false;
+            return;
+        }
+        log.readIndex(chunkStart, entries -> {
+            for (LogEntry entry : entries) {
+                if (entry instanceof LogEntry.Segment segment) {
+                    coverageByStreams
+                            .computeIfAbsent(segment.streams(), _ -> new SpanSet())
+                            .add(segment.from(), segment.to());
+                }
+            }
+            scheduler.execute(() -> collectCoverage(gaps, chunkStart, coverageByStreams));
+        });
+    }
+
+    private SpanSet computeSpans(Map<BitSet, SpanSet> coverageByStreams) {
+        List<SpanSet> uncoveredByStream = new ArrayList<>();
+        for (StreamProgress stream : store.getCommitted().getStreams()) {
+            SpanSet uncovered = new SpanSet();
+            stream.getCoverage()
+                    .intersect(stream.getFirstRowTime(), stream.getRowsEnd())
+                    .forEach(span -> uncovered.add(span.from(), span.to()));
+            uncoveredByStream.add(uncovered);
+        }
+        coverageByStreams.forEach((streams, coverage) -> {
+            for (Span span : coverage.toList()) {
+                streams.stream().forEach(index -> uncoveredByStream.get(index).remove(span.from(), span.to()));
+            }
+        });
+        SpanSet intact = new SpanSet();
+        intact.add(Timestamps.BEGINNING, Timestamps.END);
+        uncoveredByStream.forEach(
+                uncovered -> uncovered.toList().forEach(span -> intact.remove(span.from(), span.to())));
+        return intact;
+    }
+}
