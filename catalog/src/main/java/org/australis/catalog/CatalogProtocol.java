@@ -14,10 +14,17 @@ public final class CatalogProtocol {
     public static final RpcMethod<VersionRequest, VersionResponse> GET_LEADER_VERSION =
             new RpcMethod<>("catalog_get_leader_version", VersionRequest.class, VersionResponse.class);
 
+    /** Returns the versions that a node's copy has after the requested one. */
+    public static final RpcMethod<CopyRequest, VersionResponse> GET_COPY =
+            new RpcMethod<>("catalog_get_copy", CopyRequest.class, VersionResponse.class);
+
     private CatalogProtocol() {}
 
     /** {@code knownVersion} is the version of the sender's copy. */
     public record SubmitRequest(TransactionPart part, long knownVersion) {}
+
+    /** {@code knownVersion} is the version of the sender's copy. */
+    public record CopyRequest(long knownVersion) {}
 
     /** {@code applied} is meaningful for the last part of a transaction. */
     public record SubmitResponse(boolean applied, VersionResponse current) {}

@@ -13,6 +13,7 @@ import org.australis.catalog.CatalogProtocol.SubmitResponse;
 import org.australis.catalog.CatalogProtocol.VersionRequest;
 import org.australis.catalog.CatalogProtocol.VersionResponse;
 import org.australis.core.AustralisException;
+import org.australis.core.config.ClusterConfig;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
@@ -65,6 +66,10 @@ public final class ReplicatedCatalog implements Catalog {
             publisher.acceptWatches(endpoint.messenger());
             publishCopy();
         }
+        endpoint.rpc()
+                .register(
+                        CatalogProtocol.GET_COPY,
+                        request -> CompletableFuture.completedFuture(describeCopy(request.knownVersion())));
         checkWatches(votersByDistance.get());
         endpoint.scheduler().scheduleRepeatedly(WATCH_CHECK_PERIOD_NANOS, () -> checkWatches(votersByDistance.get()));
     }
@@ -168,6 +173,28 @@ public final class ReplicatedCatalog implements Catalog {
         return isAvailable()
                 ? synchronize(OPTIONAL_SYNCHRONIZE_TIMEOUT_NANOS).exceptionally(error -> copy.getReceivedState())
                 : CompletableFuture.completedFuture(copy.getReceivedState());
+    }
+
+    /** Advances the copy to the latest of all nodes' copies, and completes with the nodes that have not answered. */
+    public CompletableFuture<List<String>> fetchLatestCopy() {
+        CatalogProtocol.CopyRequest request = new CatalogProtocol.CopyRequest(copy.getReceivedVersion());
+        return Futures.collectAll(endpoint.config().nodes().stream()
+                        .map(ClusterConfig.Node::name)
+                        .map(node -> endpoint.rpc()
+                                .call(node, CatalogProtocol.GET_COPY, request, LOOKUP_TIMEOUT_NANOS)
+                                .thenCompose(response -> awaitVersion(response, LOOKUP_TIMEOUT_NANOS))
+                                .handle((_, error) -> error == null ? List.<String>of() : List.of(node)))
+                        .toList())
+                .thenApply(results -> results.stream().flatMap(List::stream).toList());
+    }
+
+    private VersionResponse describeCopy(long knownVersion) {
+        CatalogState state = copy.getReceivedState();
+        WireWriter writer = new WireWriter();
+        new CatalogProtocol.Update(
+                        copy.getCatalogId(), "", state.createDelta(Math.min(knownVersion, state.getVersion())))
+                .write(writer);
+        return new VersionResponse(endpoint.name(), state.getVersion(), writer.toByteArray());
     }
 
     private CompletableFuture<SubmitResponse> submitPart(TransactionPart part, long hedgeDelayNanos) {

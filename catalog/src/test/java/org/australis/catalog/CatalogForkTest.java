@@ -10,6 +10,7 @@ import org.australis.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only voter is restored from a backup, which no recovery rule can repair. */
 class CatalogForkTest {
@@ -59,6 +60,19 @@ class CatalogForkTest {
         }
         assertThat(copy.applyDelta(current.createDelta(copy.getVersion())).list(CatalogCluster.COUNTERS))
                 .isEqualTo(current.list(CatalogCluster.COUNTERS));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K18", withExceptions = AssertionError.class)
+    void forkThatIsOlderThanTheHashChainIsDetected() {
+        CatalogState base = commitValue(CatalogState.EMPTY, "x", 1);
+        CatalogState copy = commitValue(base, "lost", 1);
+        CatalogState current = base;
+        for (int value = 0; value <= HashChain.MAX_LENGTH; value++) {
+            current = commitValue(current, "y", value);
+        }
+
+        assertThat(copy.conflictsWith(current.createDelta(copy.getVersion()))).isTrue();
     }
 
     private static CatalogState commitValue(CatalogState state, String name, long value) {

@@ -63,6 +63,23 @@ class LostRaftLogTest {
         assertThat(cluster.voters.get(VOTER).describeWait()).contains(cluster.voterNames.getLast());
     }
 
+    @Test
+    void restorationKeepsAVersionThatOnlyAnotherNodeHas() {
+        CatalogCluster cluster = startCluster(1, 2);
+        SimulatedProcess voter = cluster.world.getProcess(VOTER);
+        SimulatedDisk diskWithOldCopy = voter.getDisk().copy();
+        cluster.writeValue("r01-n02", "acknowledged", 1);
+        voter.restoreDisk(diskWithOldCopy);
+        damageLog(cluster, VOTER);
+        restartVoters(cluster);
+
+        cluster.voters.get(VOTER).forceVote();
+        cluster.waitUntilAllVote();
+
+        assertThat(cluster.readValue(VOTER, "acknowledged")).isEqualTo(1);
+        assertCatalogContinues(cluster);
+    }
+
     @ParameterizedTest
     @EnumSource
     void onlyNodeContinuesFromItsCopy(FileLoss loss) {

@@ -91,7 +91,7 @@ public final class CatalogVoter {
     /**
      * Ends the recovery with the hellos of the voters that answer. That loses a committed entry if only silent voters
      * still hold it. Has no effect on a voter that has recovered. If no voter has a log, restores the catalog from this
-     * node's copy, which loses the versions that only other nodes' copies hold.
+     * node's copy, which loses the versions that only silent nodes' copies hold.
      */
     public void forceVote() {
         if (lostLog.canRestoreFromCopy()) {
@@ -121,6 +121,7 @@ public final class CatalogVoter {
     }
 
     private void runTick() {
+        lostLog.fetchCopies();
         lostLog.logWait();
         if (replica != null && replica.hasFailed()) {
             stopReplica();

@@ -3,7 +3,9 @@ package org.australis.catalog.raft;
 import java.util.Comparator;
 import java.util.List;
 import org.australis.catalog.ReplicatedCatalog;
+import org.australis.core.io.Futures;
 import org.australis.transport.Endpoint;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -11,7 +13,8 @@ import org.slf4j.LoggerFactory;
  * Detects that a voter without a group has had one, and restores the catalog from its node's copy if no voter has a log.
  *
  * <p>Invariants: no empty catalog is founded while a voter has a damaged log or a catalog copy. A copy is restored only
- * if every voter reports that it has no group and no later copy. See journal/lost-files.md.
+ * if every voter reports that it has no group and no later copy, and after every node has been asked for later versions.
+ * See journal/lost-files.md.
  */
 final class LostLog {
     private static final Logger LOG = LoggerFactory.getLogger(LostLog.class);
@@ -21,6 +24,10 @@ final class LostLog {
     private final ReplicatedCatalog catalog;
     private final VoterNetwork network;
     private String loggedWait = "";
+    private boolean isFetching;
+
+    /** The nodes that did not answer the last request for their copies, or null before the first has ended. */
+    private @Nullable List<String> silentNodes;
 
     LostLog(Endpoint endpoint, DurableRaftStore store, ReplicatedCatalog catalog, VoterNetwork network) {
         this.endpoint = endpoint;
@@ -49,8 +56,25 @@ final class LostLog {
         return endpoint.config().nodes().size() == 1;
     }
 
+    /** While no voter has a log, asks all nodes for their copies. One of them may have acknowledged a later version. */
+    void fetchCopies() {
+        if (!isLostByAnyVoter() || !network.listSilentPeers().isEmpty()) {
+            silentNodes = null;
+        } else if (!isFetching) {
+            isFetching = true;
+            Futures.addCallbacks(
+                    catalog.fetchLatestCopy(),
+                    nodes -> {
+                        isFetching = false;
+                        silentNodes = nodes;
+                    },
+                    _ -> isFetching = false);
+        }
+    }
+
     boolean canRestoreFromCopy() {
         return store.getFounders().isEmpty()
+                && (silentNodes != null || hasOnlyCopy())
                 && getCopyVersion() > 0
                 && network.listSilentPeers().isEmpty()
                 && network.listHellos().stream()
@@ -78,8 +102,15 @@ final class LostLog {
             return describeLoss() + "; the voter waits for " + String.join(", ", silentPeers)
                     + ", which may have an intact log";
         }
-        String prefix = describeLoss() + "; no voter has an intact log. Restore " + DurableRaftStore.DIRECTORY
-                + " from a current backup, or ";
+        if (silentNodes == null) {
+            return describeLoss() + "; the voter is asking all nodes for their catalog copies";
+        }
+        String prefix = describeLoss() + "; no voter has an intact log. "
+                + (silentNodes.isEmpty()
+                        ? ""
+                        : "First start " + String.join(", ", silentNodes)
+                                + ", whose catalog copies may have later versions. ")
+                + "Restore " + DurableRaftStore.DIRECTORY + " from a current backup, or ";
         return network.listHellos().stream()
                 .filter(hello -> hello.copyVersion() > getCopyVersion())
                 .max(Comparator.comparingLong(VoterHello::copyVersion))
