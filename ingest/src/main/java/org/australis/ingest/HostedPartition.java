@@ -14,6 +14,7 @@ import org.australis.ingest.admission.ClockGuard;
 import org.australis.ingest.admission.Sequencer;
 import org.australis.ingest.admission.SourceGateway;
 import org.australis.ingest.log.LogScrubber;
+import org.australis.ingest.log.RowTimeSearch;
 import org.australis.ingest.replication.EpochGuard;
 import org.australis.ingest.replication.Member;
 import org.australis.ingest.replication.Primary;
@@ -34,7 +35,7 @@ final class HostedPartition implements Member.Listener {
 
     private final Endpoint endpoint;
     private final Catalog catalog;
-    private final long retentionNanos;
+
     private final PartitionStore store;
     private final LogScrubber scrubber;
     private final Member member;
@@ -44,7 +45,7 @@ final class HostedPartition implements Member.Listener {
     private final CatalogReconciler reconciler;
     private final PauseFiller pauseFiller;
     private final TrimLimit trimLimit;
-    private final RetentionClock retentionClock = new RetentionClock();
+    private final RetentionHorizon retentionHorizon;
     private ClockSkew clockSkew = ClockSkew.DEFAULT;
     private long clockSkewVersion;
     private long nextMaintenanceNanos;
@@ -61,7 +62,8 @@ final class HostedPartition implements Member.Listener {
         this.endpoint = endpoint;
         this.catalog = catalog;
         String retention = table.options().getOrDefault("retention", DEFAULT_RETENTION);
-        retentionNanos = retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
+        long retentionNanos =
+                retention.equalsIgnoreCase("unlimited") ? Timestamps.END : Durations.parseDuration(retention);
         store = new PartitionStore(endpoint.environment(), directory, table, maxChunkBytes);
         scrubber = new LogScrubber(endpoint.environment(), store.getLog());
         member = new Member(endpoint, catalog, topology, epochGuard, store, directory, entry, this);
@@ -71,6 +73,7 @@ final class HostedPartition implements Member.Listener {
         coordinator = new StreamCoordinator(member, gateway::isSourceConnected, clockGuard::getRefusedTime);
         reconciler = new CatalogReconciler(endpoint, catalog, member);
         pauseFiller = new PauseFiller(endpoint, catalog, member);
+        retentionHorizon = new RetentionHorizon(endpoint.environment().clock(), retentionNanos);
         trimLimit = new TrimLimit(endpoint, catalog, table.name(), retentionNanos);
     }
 
@@ -154,9 +157,11 @@ final class HostedPartition implements Member.Listener {
 
     private void runMaintenance() {
         gateway.announceCommit(true);
-        long completeTime = retentionClock.advanceTime(
-                store.getCommitted().computeCompleteTime(), member.getClocks().getMedianTime());
-        long expiredBefore = Timestamps.subtract(completeTime, retentionNanos);
+        long expiredBefore = retentionHorizon.advanceHorizon(
+                store.getCommitted().computeCompleteTime(),
+                member.getClocks().getMedianTime(),
+                Timestamps.BEGINNING,
+                (span, callback) -> RowTimeSearch.findRowTime(store.getLog(), span, callback));
         long limit = trimLimit.requestLimit(store.getLog().findTrimmableEnd(expiredBefore));
         long retentionStart = Math.min(store.getView().getConsumerFloor(), Math.min(expiredBefore, limit));
         member.setRetentionStart(retentionStart);

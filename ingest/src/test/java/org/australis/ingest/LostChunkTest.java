@@ -9,6 +9,7 @@ import org.australis.testkit.FileLoss;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -55,6 +56,20 @@ class LostChunkTest {
         members.get(2).restart();
 
         site.finishAndVerify();
+    }
+
+    @Test
+    void chunkThatIsLostWithItsRangeFileIsDamageToo() {
+        for (SimulatedProcess member : members) {
+            loseLastChunk(member, FileLoss.DELETED);
+            member.getDisk().listFiles().stream()
+                    .filter(path -> path.contains("/synced-"))
+                    .forEach(storages.get(members.indexOf(member))::delete);
+        }
+        members.forEach(SimulatedProcess::restart);
+        world.runFor(10 * SECOND);
+
+        assertThat(cluster.listPrimaries()).isEmpty();
     }
 
     private void loseLastChunk(SimulatedProcess member, FileLoss loss) {

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -41,6 +42,7 @@ public final class RecordFile {
     static final String DAMAGED_SUFFIX = ".damaged";
 
     private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
+    private static final int SECTOR_BYTES = 512;
     private static final long NO_TRUNCATION = Long.MAX_VALUE;
 
     /** Receives the records of a file. */
@@ -442,15 +444,31 @@ public final class RecordFile {
 
     /**
      * Returns whether the invalid record at {@code position} of a file without a marker cannot be a torn write: it is
-     * unreadable, or a valid record follows it.
+     * unreadable, a valid record follows it, one bit of its length is flipped, or all of its sectors were written.
      */
     private boolean hasDamageEvidence(long position) {
         if (position + RECORD_OVERHEAD_BYTES > size()) {
             return false;
         }
         int recordBytes = readRecordSize(position);
-        return tryReadRange(file, position, Math.max(recordBytes, RECORD_OVERHEAD_BYTES)) == null
-                || (recordBytes > 0 && tryRead(position + recordBytes) != null);
+        byte[] record = tryReadRange(file, position, Math.max(recordBytes, RECORD_OVERHEAD_BYTES));
+        return record == null
+                || tryReadWithCorrectedLength(position) != null
+                || (recordBytes > 0
+                        && (tryRead(position + recordBytes) != null || !mayHaveUnwrittenBytes(record, position)));
+    }
+
+    /** A torn write leaves zeros: at the end of the record, or in the part of it that lies in one sector. */
+    private static boolean mayHaveUnwrittenBytes(byte[] record, long position) {
+        byte[] zeros = new byte[SECTOR_BYTES];
+        for (int start = 0; start < record.length; ) {
+            int length = (int) Math.min(record.length - start, SECTOR_BYTES - (position + start) % SECTOR_BYTES);
+            if (Arrays.equals(record, start, start + length, zeros, 0, length)) {
+                return true;
+            }
+            start += length;
+        }
+        return record[record.length - 1] == 0;
     }
 
     /** Passes each part of the record to {@code partWriter}, with its offset. */

@@ -26,9 +26,7 @@ public final class SyncedRange {
     public SyncedRange(Storage storage, String directory) {
         this.storage = storage;
         this.directory = directory;
-        List<String> names = storage.list(directory).stream()
-                .filter(name -> name.matches(PREFIX + "[0-9]{19}-[0-9]{19}"))
-                .toList();
+        List<String> names = listNames(storage, directory);
         if (names.isEmpty()) {
             storage.open(getPath()).close();
             return;
@@ -38,6 +36,10 @@ public final class SyncedRange {
         String[] parts = names.getLast().split("-", -1);
         first = Long.parseLong(parts[1]);
         last = Long.parseLong(parts[2]);
+    }
+
+    public static boolean exists(Storage storage, String directory) {
+        return !listNames(storage, directory).isEmpty();
     }
 
     /** Returns the first file number, or 0 if the range is empty. */
@@ -72,6 +74,12 @@ public final class SyncedRange {
         } else {
             waitingCallbacks.add(callback);
         }
+    }
+
+    private static List<String> listNames(Storage storage, String directory) {
+        return storage.list(directory).stream()
+                .filter(name -> name.matches(PREFIX + "[0-9]{19}-[0-9]{19}"))
+                .toList();
     }
 
     private void finishRename() {

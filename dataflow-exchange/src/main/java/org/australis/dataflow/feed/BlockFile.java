@@ -191,8 +191,9 @@ final class BlockFile {
     /**
      * Calls back when the block that contains {@code time} is in memory, with those that begin within {@code extraBytes} of
      * it. The callback gets their end, or {@code time} if the block is not indexed; it may then exceed what is fetched.
+     * With {@code isUncached}, an indexed block is read from the device.
      */
-    void prefetchBlocks(long time, int extraBytes, LongConsumer callback) {
+    void prefetchBlocks(long time, int extraBytes, boolean isUncached, LongConsumer callback) {
         int index = findIndex(time);
         if (index == positions.size()) {
             storage.prefetch(path, scanPosition, MAX_PREFETCH_BYTES, () -> callback.accept(time));
@@ -206,7 +207,12 @@ final class BlockFile {
         long length =
                 endIndex < positions.size() ? positions.getLong(endIndex) - position : extraBytes + MAX_PREFETCH_BYTES;
         long end = blockEnds.getLong(endIndex - 1);
-        storage.prefetch(path, position, (int) Math.min(length, MAX_BYTES), () -> callback.accept(end));
+        int byteCount = (int) Math.min(length, MAX_BYTES);
+        if (isUncached) {
+            storage.prefetchUncached(path, position, byteCount, () -> callback.accept(end));
+        } else {
+            storage.prefetch(path, position, byteCount, () -> callback.accept(end));
+        }
     }
 
     /** Calls back when the blocks are durable, with whether the file was already closed and so can be sealed. */

@@ -172,11 +172,13 @@ final class BlockFiles {
     }
 
     /** See {@link BlockFile#prefetchBlocks}. The files may be closed by the time of the callback. */
-    void prefetchBlocks(long time, int extraBytes, LongConsumer callback) {
+    void prefetchBlocks(long time, int extraBytes, boolean isUncached, LongConsumer callback) {
         findFilesEndingAfter(time).stream()
                 .filter(file -> file.getFrom() <= time)
                 .findFirst()
-                .ifPresentOrElse(file -> file.prefetchBlocks(time, extraBytes, callback), () -> callback.accept(time));
+                .ifPresentOrElse(
+                        file -> file.prefetchBlocks(time, extraBytes, isUncached, callback),
+                        () -> callback.accept(time));
     }
 
     boolean isClosed() {

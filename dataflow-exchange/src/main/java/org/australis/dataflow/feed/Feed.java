@@ -1,7 +1,9 @@
 package org.australis.dataflow.feed;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.australis.core.io.Capacities;
@@ -207,6 +209,20 @@ public final class Feed {
      */
     public void prefetch(long from, LongConsumer callback) {
         log.prefetch(from, prefetchBytes, callback);
+    }
+
+    /** Returns the time of the last row in {@code [from, limit)} of the stable block at {@code from}, if the feed still has that. */
+    public OptionalLong findLastRowTimeOfBlock(long from, long limit) {
+        if (log.isClosed() || from < log.getStart() || from >= log.getEnd()) {
+            return OptionalLong.empty();
+        }
+        return read(from, Math.min(limit, log.findBlockEnd(from))).stream()
+                .filter(segment -> segment.getRowCount() > 0)
+                .reduce((_, later) -> later)
+                .stream()
+                .flatMap(segment -> segment.decodeParts().stream())
+                .flatMapToLong(rows -> Arrays.stream(rows.times(), 0, rows.rowCount()))
+                .max();
     }
 
     /** Returns a time in {@code (from, limit]} up to which the feed holds one block, or about {@code maxRowCount} rows. */

@@ -36,6 +36,10 @@ final class SegmentLog {
         end = files.recover(start, syncedEnd);
     }
 
+    boolean isClosed() {
+        return files.isClosed();
+    }
+
     long getStart() {
         return start;
     }
@@ -89,7 +93,7 @@ final class SegmentLog {
     /** See {@link Feed#prefetch}. */
     void prefetch(long from, int byteCount, LongConsumer callback) {
         if (from >= start && from < getTailStart()) {
-            files.prefetchBlocks(from, byteCount, callback);
+            files.prefetchBlocks(from, byteCount, false, callback);
         } else {
             callback.accept(from);
         }
@@ -147,7 +151,7 @@ final class SegmentLog {
         if (!scrubbing) {
             return;
         }
-        files.prefetchBlocks(scrubTime, 0, _ -> {
+        files.prefetchBlocks(scrubTime, 0, true, _ -> {
             scrubbing = false;
             // The block may have been trimmed meanwhile.
             if (files.isClosed() || scrubTime < start || scrubTime >= getTailStart()) {

@@ -142,7 +142,11 @@ public final class Chunk {
 
     /** Returns a time after every row of this chunk and of all earlier entries. */
     long computeRowsEnd() {
-        return Math.max(priorRowsEnd, (summary == null ? ChunkSummary.compute(entries) : summary).getRowsEnd());
+        return Math.max(priorRowsEnd, computeSummary().getRowsEnd());
+    }
+
+    ChunkSummary computeSummary() {
+        return summary == null ? ChunkSummary.compute(entries) : summary;
     }
 
     /** Returns the summary, or null if the chunk is not sealed. */

@@ -108,14 +108,22 @@ final class ChunkDirectory {
     /** Returns {@code range}. If that is after {@code lastChunkStart}, the copy is unrepaired and the range is reset. */
     SyncedRange verifySyncedRange(SyncedRange range, String rangeDirectory, long lastChunkStart) {
         if (range.getLast() <= lastChunkStart) {
-            return range;
+            return range.getLast() == 0 ? syncRange(range) : range;
         }
         UnrepairedFiles.addFile(
                 storage,
                 range.getPath(),
                 AustralisException.corrupt(getChunkPath(range.getLast())
                         + " had been synced, but it or an earlier chunk is missing or damaged"));
-        return new SyncedRange(storage, rangeDirectory);
+        return syncRange(new SyncedRange(storage, rangeDirectory));
+    }
+
+    /** A new range must be durable before a checkpoint, since its absence then counts as damage. */
+    private SyncedRange syncRange(SyncedRange range) {
+        Storage.File file = storage.open(range.getPath());
+        file.sync(syncTracker.get());
+        file.close();
+        return range;
     }
 
     /** Deletes a chunk whose content would do no harm if a power loss brought it back. */

@@ -300,6 +300,15 @@ public final class EntryLog {
         return chunks.lastKey();
     }
 
+    /** Returns the first index of the newest chunk that may have rows in {@code [from, to)}, or 0. */
+    long findLastChunkWithRows(long from, long to) {
+        return listChunksFrom(from).stream()
+                .filter(chunk -> chunk.computeSummary().mayHaveRowsIn(from, to))
+                .mapToLong(Chunk::getFirstIndex)
+                .findFirst()
+                .orElse(0);
+    }
+
     /** Passes on the entries of the chunk at {@code chunkStart} without waiting for the disk, or none if they cannot be read. */
     public void readIndex(long chunkStart, Consumer<List<LogEntry>> callback) {
         Chunk chunk = Objects.requireNonNull(chunks.get(chunkStart));

@@ -37,6 +37,11 @@ final class HomeMonitor {
         }
     }
 
+    /** Returns whether a home node answers while the set has no member there. */
+    boolean hasReturned() {
+        return !answeringNodes.isEmpty();
+    }
+
     private void recordAnswers(Set<String> nodes) {
         if (!answeringNodes.containsAll(nodes)) {
             returnListener.run();

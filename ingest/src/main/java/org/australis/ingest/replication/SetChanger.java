@@ -55,6 +55,10 @@ final class SetChanger {
         if (!entry.predecessors().isEmpty()) {
             if (historyComplete && isIdle()) {
                 submitEntry(new PartitionEntry(entry.id(), entry.epoch(), entry.members()));
+            } else if (homeMonitor.hasReturned() && now >= nextRepairNanos && isIdle()) {
+                // Copying the history can take hours, and a split meanwhile would leave the sources without a member.
+                nextRepairNanos = now + replica.timeouts.getRepairNanos();
+                proposeChange(entry.members());
             }
         } else if (now >= nextRepairNanos && isIdle()) {
             nextRepairNanos = now + replica.timeouts.getRepairNanos();

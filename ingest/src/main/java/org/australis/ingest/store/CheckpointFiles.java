@@ -7,6 +7,7 @@ import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.RecordFile;
 import org.australis.core.storage.SnapshotFile;
+import org.australis.core.storage.SyncedRange;
 import org.australis.ingest.log.UnrepairedFiles;
 import org.australis.ingest.state.PartitionState;
 
@@ -32,6 +33,14 @@ final class CheckpointFiles {
         PartitionState fallbackState =
                 readState(fallbackFile, damage -> RecordFile.quarantineFile(storage, fallbackPath, damage));
         index = state.getLastIndex();
+        if (index > 0 && !SyncedRange.exists(storage, directory) && hasSyncMarker(storage, path)) {
+            // Only the first release wrote checkpoints without a range, and its files have no sync marker.
+            UnrepairedFiles.addFile(
+                    storage,
+                    new SyncedRange(storage, directory).getPath(),
+                    AustralisException.corrupt(
+                            directory + " has lost its synced-* file, so it may have lost chunks too"));
+        }
         fallbackIndex = fallbackState.getLastIndex();
         requestedFallbackIndex = fallbackIndex;
         recoveredState = index >= fallbackIndex ? state : fallbackState;
@@ -73,6 +82,12 @@ final class CheckpointFiles {
     void close() {
         file.close();
         fallbackFile.close();
+    }
+
+    private static boolean hasSyncMarker(Storage storage, String path) {
+        RecordFile source = RecordFile.open(storage, path, FileFormats.INGEST_CHECKPOINT);
+        source.close();
+        return source.hasSyncMarker();
     }
 
     private static PartitionState readState(SnapshotFile source, Consumer<AustralisException> damageHandler) {

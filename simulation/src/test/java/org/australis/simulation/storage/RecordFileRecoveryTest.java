@@ -15,11 +15,15 @@ import org.australis.core.AustralisException;
 import org.australis.core.io.Storage;
 import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.RecordFile;
+import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireWriter;
 import org.australis.testkit.SimulatedDisk;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordFileRecoveryTest {
     private static final FileFormat FORMAT = new FileFormat("TEST", 1);
@@ -103,6 +107,28 @@ class RecordFileRecoveryTest {
 
         process.getDisk().corruptFile(PATH, 18);
         assertDamageIsReported(process.getDisk().getFileSize(PATH));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10, 12})
+    void flippedBitInTheLastRecordOfTheFirstReleaseIsDamage(int distanceFromEnd) {
+        byte[] bytes = encodeReleasedFile("first", "last");
+        process.start().storage().open(PATH).append(bytes, 0, bytes.length);
+        process.getDisk().corruptFile(PATH, bytes.length - distanceFromEnd);
+
+        assertDamageIsReported(bytes.length);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K7", withExceptions = AssertionError.class)
+    void truncatedSyncedRecordOfTheFirstReleaseIsDamage() {
+        byte[] bytes = encodeReleasedFile("first", "synced");
+        Storage.File file = process.start().storage().open(PATH);
+        file.append(bytes, 0, bytes.length);
+        file.sync(() -> file.truncate(bytes.length - 1));
+        world.runFor(Timestamps.SECOND);
+
+        assertDamageIsReported(bytes.length - 1);
     }
 
     private void restoreDisk(SimulatedDisk disk) {

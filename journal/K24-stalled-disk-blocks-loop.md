@@ -1,0 +1,15 @@
+# K24: A stalled disk can block the event loop
+
+Status: open
+
+**Found by.** Known from the project's journal and docs.
+
+**Symptom.** The node looks paused once its write queue is full, below 256 MiB of free space, and in some reads. Nothing is lost.
+
+**Cause.** `Storage.File.append` and `read` are synchronous, so the only alternatives to waiting are an error and unbounded
+memory.
+
+**Fix.** None was tried. Throwing at a full queue would fail queries on a disk that is merely slow. A fix needs back pressure in
+every writer, and prefetches in recovery, warm-up and spool reads.
+
+**Test.** Expected to fail: `DiskRecoveryTest.appendToAFullQueueReturnsWhileTheDiskIsStalled`.

@@ -1,0 +1,20 @@
+# K7: Damage that leaves no evidence of a sync
+
+Status: open
+
+**Found by.** Known from the project's journal and docs.
+
+**Symptom.** In files of b29907f, a damaged last record was removed as a torn write. Its pauses are not marked abandoned. A file
+lost with its `synced-*` file looked never synced.
+
+**Cause.** The evidence was never stored, or was lost too.
+
+**Fix.** Fixed: a last record whose sectors were all written, or whose length has one flipped bit, is damage. An ingest copy with
+a checkpoint and no `synced-*` file is unrepaired. No fix is possible for the rest, because two histories leave the same bytes: a
+synced record of b29907f that is truncated or zeroed equals a torn one, and a spool without both files equals one that never had
+them. A pause of b29907f is logged as ordinary empty segments, and its checkpoint has no trace of it; deriving it from
+`PauseChange` entries would work only until they are trimmed, and was not tried.
+
+**Test.** `RecordFileRecoveryTest.flippedBitInTheLastRecordOfTheFirstReleaseIsDamage`,
+`LostChunkTest.chunkThatIsLostWithItsRangeFileIsDamageToo`. Expected to fail:
+`RecordFileRecoveryTest.truncatedSyncedRecordOfTheFirstReleaseIsDamage`.
