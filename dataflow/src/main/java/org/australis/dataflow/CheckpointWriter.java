@@ -10,7 +10,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.feed.Feed;
 import org.australis.engine.plan.QueryPlan;
-import org.australis.ingest.RetentionClock;
+import org.australis.ingest.RetentionHorizon;
 import org.australis.transport.Endpoint;
 
 /** Schedules the checkpoints of one replica, saves one at a time, and decides how much output each retains. */
@@ -23,7 +23,7 @@ final class CheckpointWriter {
     private final ReaderLeases readerLeases;
     private final DeployedQuery query;
     private final QueryPlan.StageInput step;
-    private final RetentionClock retentionClock = new RetentionClock();
+    private final RetentionHorizon retentionHorizon;
 
     private long savedCursor;
     private long dueNanos;
@@ -43,6 +43,8 @@ final class CheckpointWriter {
         this.readerLeases = readerLeases;
         this.query = query;
         this.step = step;
+        retentionHorizon = new RetentionHorizon(
+                endpoint.environment().clock(), query.getEntry().retentionNanos());
         this.savedCursor = savedCursor;
         dueNanos = endpoint.monotonicNanos() + endpoint.environment().random().nextLong(PERIOD_NANOS);
     }
@@ -118,16 +120,17 @@ final class CheckpointWriter {
             return consumerCheckpoints.findOldest(query, consumerStage, partition);
         }
         return Math.min(
-                findRetentionStart(cursor),
+                findRetentionStart(store.getOutputs().get(partition), cursor),
                 readerLeases.findOldestPosition(query.getEntry().id()));
     }
 
-    private long findRetentionStart(long cursor) {
+    private long findRetentionStart(Feed record, long cursor) {
         return cursor == Timestamps.END
                 ? Timestamps.BEGINNING
-                : Timestamps.subtract(
-                        retentionClock.advanceTime(
-                                cursor, endpoint.environment().clock().wallNanos()),
-                        query.getEntry().retentionNanos());
+                : retentionHorizon.advanceHorizon(
+                        cursor,
+                        endpoint.environment().clock().wallNanos(),
+                        record.getRetainedFrom(),
+                        (span, callback) -> RecordRowTimes.findRowTime(record, span, callback));
     }
 }
