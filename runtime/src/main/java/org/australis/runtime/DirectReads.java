@@ -1,11 +1,11 @@
 package org.australis.runtime;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.slf4j.Logger;
@@ -22,7 +22,7 @@ final class DirectReads {
      * fails the read, the zeros remain, and no checksum accepts them.
      */
     static boolean tryRead(Path path, long position, byte[] target) {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, ExtendedOpenOption.DIRECT);
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, getDirectOption());
                 Arena arena = Arena.ofConfined()) {
             long blockBytes = Files.getFileStore(path).getBlockSize();
             int offset = (int) (position % blockBytes);
@@ -47,8 +47,15 @@ final class DirectReads {
             }
             buffer.get(offset, target);
             return true;
-        } catch (IOException | UnsupportedOperationException _) {
+        } catch (IOException | UnsupportedOperationException | ReflectiveOperationException _) {
             return false;
         }
+    }
+
+    /** The option is in {@code jdk.unsupported}, for which javac has a warning that cannot be suppressed. */
+    private static OpenOption getDirectOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
     }
 }
