@@ -73,7 +73,7 @@ public final class FragmentHost {
         readerLeases = new ReaderLeases(endpoint.environment().clock());
         failures = new FailureRecorder(endpoint.name(), catalog);
         redoExchange = new RedoExchange(endpoint, replicas);
-        resources = new StepResources(endpoint.scheduler());
+        resources = new StepResources(endpoint.scheduler(), endpoint.capacities());
         scans = new ScanHost(endpoint, resources, partitions);
         ingestFloors = new IngestFloors(endpoint, catalog, partitions, consumerCheckpoints);
     }
@@ -293,9 +293,10 @@ public final class FragmentHost {
             Scheduler scheduler = endpoint.scheduler();
             scheduler.scheduleRepeatedly(RedoExchange.PERIOD_NANOS, redoExchange::sendReports);
             scheduler.scheduleRepeatedly(POLL_PERIOD_NANOS, this::poll);
-            scheduler.scheduleRepeatedly(
-                    MemoryGuard.PERIOD_NANOS,
-                    () -> MemoryGuard.enforceNodeQuota(replicas.values(), endpoint.capacities()));
+            scheduler.scheduleRepeatedly(MemoryGuard.PERIOD_NANOS, () -> {
+                MemoryGuard.enforceNodeQuota(replicas.values(), endpoint.capacities());
+                resources.memory().enforceQuota();
+            });
         }
     }
 

@@ -14,7 +14,11 @@ import org.australis.engine.operator.Operator;
  * @param safeStepDuration the result of {@link OutputExpansion#findSafeStepDuration}
  */
 record OperatorGraph(
-        List<Vertex> vertices, List<List<Edge>> consumersByPort, long memoryQuotaBytes, long safeStepDuration)
+        List<Vertex> vertices,
+        List<List<Edge>> consumersByPort,
+        long memoryQuotaBytes,
+        long safeStepDuration,
+        StateGrowth stateGrowth)
         implements PipelineFactory {
     record Vertex(Supplier<Operator> factory, List<Edge> consumers) {}
 

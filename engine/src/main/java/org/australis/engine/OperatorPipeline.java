@@ -45,6 +45,7 @@ final class OperatorPipeline implements Pipeline {
     private final List<Batch> pendingOutput = new ArrayList<>();
     private long pendingOutputBytes;
     private long lastBoundary;
+    private long sharedBytes;
     private boolean hasAcceptedRows;
     /** Whether the running step can be abandoned and repeated. */
     private boolean isStepRepeatable;
@@ -98,6 +99,8 @@ final class OperatorPipeline implements Pipeline {
         // The planner may have simplified away the part of the plan that reads a port.
         if (!batch.isEmpty() && port < graph.consumersByPort().size()) {
             hasAcceptedRows = true;
+            // New rows and their indexes replace shared ones.
+            sharedBytes -= sharedBytes > 0 ? 2 * batch.estimateBytes() : 0;
             deliverBatch(batch, graph.consumersByPort().get(port));
         }
     }
@@ -124,11 +127,8 @@ final class OperatorPipeline implements Pipeline {
     /** A step that can overflow runs beside a fork of the state, from which it is repeated with an earlier boundary. */
     @Override
     public @Nullable Chunk runStep(List<PortBatch> input, long from, long limit, boolean allowsLargeOutput) {
-        long inputBytes = 0;
-        for (PortBatch batch : input) {
-            inputBytes += batch.rows().estimateBytes();
-        }
-        boolean canOverflow = inputBytes > chunkBytes || Timestamps.add(from, graph.safeStepDuration()) < limit;
+        boolean canOverflow =
+                Timestamps.add(from, graph.safeStepDuration()) < limit || isLargeInput(input, from, limit);
         for (long boundary = limit; ; ) {
             boolean isSingleTimestamp = boundary <= from + 1;
             isStepRepeatable = canOverflow && !(isSingleTimestamp && allowsLargeOutput);
@@ -140,7 +140,11 @@ final class OperatorPipeline implements Pipeline {
                             boundary == limit ? batch.rows() : batch.rows().slice(from, boundary));
                 }
                 return new Chunk(boundary, advance(boundary));
-            } catch (StepOverflow _) {
+            } catch (StepOverflow | AustralisException exception) {
+                if (exception instanceof AustralisException error
+                        && !(isStepRepeatable && error.code() == AustralisException.Code.LIMIT_EXCEEDED)) {
+                    throw error;
+                }
                 boundary = Math.max(from + 1, findMedianTime(input, from, boundary));
                 operators = backup;
                 connectOperators();
@@ -155,6 +159,17 @@ final class OperatorPipeline implements Pipeline {
                 isStepRepeatable = false;
             }
         }
+    }
+
+    /** Returns whether the input exceeds a chunk, or could fill the quota with state that shorter steps would release in time. */
+    private boolean isLargeInput(List<PortBatch> input, long from, long limit) {
+        long inputBytes = 0;
+        long growthBytes = 0;
+        for (PortBatch batch : input) {
+            inputBytes += batch.rows().estimateBytes();
+            growthBytes += graph.stateGrowth().estimateMaxBytes(batch.rows(), from, limit);
+        }
+        return inputBytes > chunkBytes || estimateStateBytes() + growthBytes > graph.memoryQuotaBytes();
     }
 
     @Override
@@ -221,7 +236,22 @@ final class OperatorPipeline implements Pipeline {
     @Override
     public Pipeline fork() {
         checkAtBoundary("fork");
-        return new OperatorPipeline(graph, forkOperators(), lastBoundary);
+        OperatorPipeline copy = new OperatorPipeline(graph, forkOperators(), lastBoundary);
+        copy.sharedBytes = estimateStateBytes() - estimateForkBytes();
+        return copy;
+    }
+
+    @Override
+    public long estimateForkBytes() {
+        return Stream.of(operators)
+                .filter(operator -> !operator.sharesStateWithForks())
+                .mapToLong(Operator::estimateStateBytes)
+                .sum();
+    }
+
+    @Override
+    public long estimateSharedBytes() {
+        return Math.clamp(sharedBytes, 0, estimateStateBytes());
     }
 
     @Override

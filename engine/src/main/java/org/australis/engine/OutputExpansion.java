@@ -1,11 +1,29 @@
 package org.australis.engine;
 
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.australis.core.schema.PhysicalType;
+import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.AggregateCall;
+import org.australis.engine.plan.Expression;
 import org.australis.engine.plan.JoinType;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.ScalarFunction;
 
-/** Decides from a plan which steps can produce far more rows than their input and the state hold. */
+/** Decides from a plan which steps can produce far more bytes than their input and the state hold. */
 final class OutputExpansion {
+    private static final int MAX_SAFE_FACTOR = 4;
+    private static final int MAX_SAFE_LITERAL_LENGTH = 256;
+    private static final Set<ScalarFunction> LENGTHENING_FUNCTIONS = Set.of(
+            ScalarFunction.REPEAT,
+            ScalarFunction.LPAD,
+            ScalarFunction.RPAD,
+            ScalarFunction.REPLACE,
+            ScalarFunction.REGEXP_REPLACE);
+
     private OutputExpansion() {}
 
     /**
@@ -17,6 +35,9 @@ final class OutputExpansion {
                 .mapToLong(OutputExpansion::findSafeStepDuration)
                 .reduce(Timestamps.END, Math::min);
         return switch (node) {
+            // An array repeats each value that the state holds once.
+            case PlanNode.WindowAggregate window when buildsArrays(window.calls()) -> window.slide();
+            case PlanNode.GroupAggregate group when buildsArrays(group.calls()) -> findOutputPeriod(group);
             // These reduce their input batch by batch, so its size does not matter.
             case PlanNode.WindowAggregate window ->
                 window.size() > window.slide() && window.phase() != PlanNode.WindowAggregate.Phase.PARTIAL
@@ -27,7 +48,71 @@ final class OutputExpansion {
             case PlanNode.IntervalJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
             case PlanNode.TemporalJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
             case PlanNode.ReferenceJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
+            case PlanNode.Calc calc when widensRows(calc) -> Math.min(inputDuration, findOutputPeriod(calc));
+            case PlanNode.Over _, PlanNode.OrderedOver _ ->
+                appendsText(node) || multipliesColumns(node)
+                        ? Math.min(inputDuration, findOutputPeriod(node))
+                        : inputDuration;
             default -> inputDuration;
+        };
+    }
+
+    /** Returns the distance between the result times of a node, or 0 if they are arbitrary. A step of that length cannot be divided. */
+    private static long findOutputPeriod(PlanNode node) {
+        return switch (node) {
+            case PlanNode.WindowAggregate window -> window.slide();
+            case PlanNode.Calc _,
+                    PlanNode.TopN _,
+                    PlanNode.GroupAggregate _,
+                    PlanNode.Over _,
+                    PlanNode.OrderedOver _,
+                    PlanNode.Throttle _ -> findOutputPeriod(node.inputs().getFirst());
+            default -> 0;
+        };
+    }
+
+    private static boolean buildsArrays(List<AggregateCall> calls) {
+        return calls.stream().anyMatch(call -> call.kind() == AggregateCall.Kind.ARRAY_AGG);
+    }
+
+    private static boolean appendsText(PlanNode node) {
+        Schema schema = node.schema();
+        return IntStream.range(node.inputs().getFirst().schema().size(), schema.size())
+                .anyMatch(column -> schema.getType(column).physicalType() == PhysicalType.BYTES);
+    }
+
+    private static boolean multipliesColumns(PlanNode node) {
+        return node.schema().size()
+                > MAX_SAFE_FACTOR * node.inputs().getFirst().schema().size();
+    }
+
+    private static boolean widensRows(PlanNode.Calc calc) {
+        List<Expression> terms = calc.projections().stream()
+                .flatMap(OutputExpansion::streamTextTerms)
+                .toList();
+        List<Expression> columns = terms.stream()
+                .filter(Expression.ColumnReference.class::isInstance)
+                .toList();
+        return multipliesColumns(calc)
+                || columns.size() - Set.copyOf(columns).size() >= MAX_SAFE_FACTOR
+                || terms.stream().anyMatch(OutputExpansion::generatesLongText);
+    }
+
+    /** Returns the parts of an expression whose text can become part of its value. */
+    private static Stream<Expression> streamTextTerms(Expression expression) {
+        if (expression.type().physicalType() != PhysicalType.BYTES) {
+            return Stream.empty();
+        }
+        return expression instanceof Expression.Call call
+                ? Stream.concat(Stream.of(call), call.arguments().stream().flatMap(OutputExpansion::streamTextTerms))
+                : Stream.of(expression);
+    }
+
+    private static boolean generatesLongText(Expression term) {
+        return switch (term) {
+            case Expression.Call call -> LENGTHENING_FUNCTIONS.contains(call.function());
+            case Expression.Literal literal -> String.valueOf(literal.value()).length() > MAX_SAFE_LITERAL_LENGTH;
+            default -> false;
         };
     }
 

@@ -49,6 +49,16 @@ public interface Pipeline {
 
     long estimateStateBytes();
 
+    /** Returns the part of the state that a {@link #fork} copies, at once or in its first step. */
+    default long estimateForkBytes() {
+        return estimateStateBytes();
+    }
+
+    /** Returns the part of the state that this fork still shares with its origin. */
+    default long estimateSharedBytes() {
+        return 0;
+    }
+
     /** Returns how many expression evaluations failed and yielded NULL. */
     long getErrorCount();
 }

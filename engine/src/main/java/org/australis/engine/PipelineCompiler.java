@@ -52,7 +52,8 @@ public final class PipelineCompiler {
                 compiler.vertices,
                 compiler.consumersByPort,
                 options.memoryQuotaBytes(),
-                OutputExpansion.findSafeStepDuration(root));
+                OutputExpansion.findSafeStepDuration(root),
+                StateGrowth.analyzePlan(root));
     }
 
     private void markRetainedNodes(PlanNode node, boolean isOutputRetained) {

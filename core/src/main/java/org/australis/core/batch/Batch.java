@@ -1,6 +1,6 @@
 package org.australis.core.batch;
 
-import java.util.List;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 
 /**
  * An immutable multiset of rows in columnar form. Row order carries no meaning unless a method says so.
@@ -109,38 +109,33 @@ public record Batch(int rowCount, long[] times, Column[] columns) {
         return total;
     }
 
-    /** Concatenates batches of one schema. */
-    public static Batch concatenate(List<Batch> batches) {
+    /** Concatenates batches of one schema. It iterates twice, and holds one batch at a time. */
+    public static Batch concatenate(Iterable<Batch> batches) {
         Batch last = EMPTY;
         int rowCount = 0;
+        int[] dataBytes = IntArrays.EMPTY_ARRAY;
         for (Batch batch : batches) {
             rowCount = Math.addExact(rowCount, batch.rowCount);
             last = batch.isEmpty() ? last : batch;
+            for (int index = 0; !batch.isEmpty() && index < batch.columns.length; index++) {
+                if (batch.columns[index] instanceof Column.Bytes bytes) {
+                    dataBytes = IntArrays.ensureCapacity(dataBytes, batch.columns.length);
+                    dataBytes[index] = Math.addExact(dataBytes[index], bytes.offsets()[batch.rowCount]);
+                }
+            }
         }
         if (rowCount == last.rowCount) {
             return last;
         }
         int timeColumn = last.findTimeColumn();
         BatchBuilder builder = new BatchBuilder(last, rowCount);
-        for (int index = 0; index < last.columns.length; index++) {
-            if (last.columns[index] instanceof Column.Bytes) {
-                builder.getColumn(index).reserveData(countDataBytes(batches, index));
-            }
+        for (int index = 0; index < dataBytes.length; index++) {
+            builder.getColumn(index).reserveData(dataBytes[index]);
         }
         for (Batch batch : batches) {
             builder.appendRange(batch, 0, batch.rowCount);
             timeColumn = batch.isEmpty() || batch.findTimeColumn() == timeColumn ? timeColumn : -1;
         }
         return timeColumn >= 0 ? builder.buildWithTimeColumn(timeColumn) : builder.build();
-    }
-
-    private static int countDataBytes(List<Batch> batches, int column) {
-        int byteCount = 0;
-        for (Batch batch : batches) {
-            if (!batch.isEmpty() && batch.columns[column] instanceof Column.Bytes bytes) {
-                byteCount = Math.addExact(byteCount, bytes.offsets()[batch.rowCount]);
-            }
-        }
-        return byteCount;
     }
 }

@@ -46,6 +46,11 @@ public final class ColumnBuilder {
         return size;
     }
 
+    /** Returns the total length of the VARCHAR or BINARY values, or 0 for another type. */
+    public int getDataBytes() {
+        return type == PhysicalType.BYTES ? offsets[size] : 0;
+    }
+
     public void appendInt(int value) {
         reserve(1);
         ints[size++] = value;
@@ -167,7 +172,7 @@ public final class ColumnBuilder {
 
     /** Ensures capacity for {@code byteCount} more bytes of VARCHAR or BINARY values. */
     public void reserveData(int byteCount) {
-        int end = Math.addExact(offsets[size], byteCount);
+        int end = Math.addExact(getDataBytes(), byteCount);
         if (end > data.length) {
             data = Arrays.copyOf(data, Math.max(end, computeNextCapacity(data.length, Byte.BYTES)));
         }

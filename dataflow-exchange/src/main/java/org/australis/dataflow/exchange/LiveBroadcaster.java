@@ -153,6 +153,14 @@ public final class LiveBroadcaster {
         }
     }
 
+    /** Declares that a failed producer cannot serve its announced output from {@code frontier} on, so that no consumer waits for it. */
+    public void limitStableFrontier(long frontier) {
+        if (frontier < stableFrontier) {
+            stableFrontier = frontier;
+            scheduleProgress();
+        }
+    }
+
     /** Declares that no input reaches the producer or, with an empty list, that some does. */
     public void setStalledOn(List<MissingInput> unreachableInput) {
         if (!stalledOn.equals(unreachableInput)) {

@@ -1,6 +1,7 @@
 package org.australis.dataflow.lane;
 
 import java.util.Objects;
+import org.australis.core.AustralisException;
 import org.australis.core.io.Environment;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
@@ -41,6 +42,9 @@ public final class Fragment {
     private final WakeupTimer revisionTimer;
     private final SUnion.Listener listener = new UnionListener();
 
+    private final LaneMemory memory;
+    private final LaneSnapshots snapshots;
+    private final LaneMemory.Holder memoryHolder = new MemoryHolder();
     private boolean closed;
 
     public Fragment(
@@ -63,7 +67,9 @@ public final class Fragment {
         runner = new StepRunner(environment, resources, this::startDueRevision);
         timeline = union.getTimeline();
 
-        reviser = new Reviser(program.lookback(), timeline);
+        memory = resources.memory();
+        snapshots = new LaneSnapshots(program.lookback(), memory);
+        reviser = new Reviser(program.lookback(), timeline, snapshots);
         revisionTimer = new WakeupTimer(environment, this::startDueRevision);
         lanes = new Lanes(environment, program, union, stableLane, backlog, output, runner, reviser);
     }
@@ -73,6 +79,7 @@ public final class Fragment {
             lanes.getLiveInput().skipOlderInput();
         }
         union.addListener(listener);
+        memory.addHolder(memoryHolder);
         scheduleWork();
     }
 
@@ -156,6 +163,7 @@ public final class Fragment {
         runner.cancel();
         revisionTimer.cancel();
         union.removeListener(listener);
+        memory.removeHolder(memoryHolder);
         lanes.getStateWaiters().forEach(environment.scheduler()::execute);
         lanes.getStateWaiters().clear();
     }
@@ -178,6 +186,65 @@ public final class Fragment {
                 scheduleRevisionCheck();
             }
         }
+    }
+
+    private final class MemoryHolder implements LaneMemory.Holder {
+        @Override
+        public boolean isScan() {
+            return backlog == Backlog.SKIP;
+        }
+
+        @Override
+        public long getStableBytes() {
+            return lanes.getStableLane().getStateBytes();
+        }
+
+        @Override
+        public long getTentativeBytes() {
+            Revision revision = reviser.getRevision();
+            return (lanes.isTentative() ? lanes.getLiveLane().getExclusiveBytes() : 0)
+                    + (revision == null ? 0 : revision.getLane().getExclusiveBytes())
+                    + getSnapshotBytes();
+        }
+
+        @Override
+        public long getSnapshotBytes() {
+            return snapshots.estimateBytes();
+        }
+
+        @Override
+        public void discardTentativeState() {
+            LOG.warn(
+                    "Discarding {} bytes of tentative state of {}: the node lacks memory",
+                    getTentativeBytes(),
+                    program.name());
+            lanes.getLiveInput().recordFailedStep(lanes.getLiveLane().getReadFrontier());
+            lanes.discardTentativeLane();
+        }
+
+        @Override
+        public void failFragment(AustralisException error) {
+            close();
+            output.onFailure(error);
+            lanes.getStableLane().discardState();
+        }
+    }
+
+    /** A lane that does not fit counts as one that has failed. */
+    private void forkTentativeLane() {
+        if (hasMemoryForBranch(lanes.getStableLane(), lanes.findTentativeStart())) {
+            lanes.forkTentativeLane();
+            scheduleRevisionCheck();
+        } else {
+            LOG.warn(
+                    "Suspending tentative output of {}: the node lacks memory for a copy of its state", program.name());
+            lanes.getLiveInput().recordFailedStep(union.getTentativeFrontier());
+        }
+    }
+
+    /** A lane that is not idle is branched only from empty state. */
+    private boolean hasMemoryForBranch(Lane base, long outputFrom) {
+        return !runner.isIdle(base) || memory.hasCapacityForLane(base.estimateBranchBytes(outputFrom));
     }
 
     private void scheduleWork() {
@@ -262,10 +329,7 @@ public final class Fragment {
             try {
                 switch (work) {
                     case CONFIRM -> lanes.confirmOutput();
-                    case FORK -> {
-                        lanes.forkTentativeLane();
-                        scheduleRevisionCheck();
-                    }
+                    case FORK -> forkTentativeLane();
                     case TENTATIVE -> {
                         if (!lanes.trySkipToLiveEdge() && !lanes.tryCatchUpInOrder()) {
                             laneListener.startStep(backgroundSlot);
@@ -441,7 +505,8 @@ public final class Fragment {
                         now,
                         lanes.getStableLane(),
                         () -> lacksCurrentInput() && lanes.isStableLaneBlocked(),
-                        lanes::tryBranch);
+                        (base, outputFrom) ->
+                                hasMemoryForBranch(base, outputFrom) ? lanes.tryBranch(base, outputFrom) : null);
             }
             if (previous != null && !previous.equals(reviser.getRevision())) {
                 runner.abandonStep(previous.getLane());

@@ -33,12 +33,14 @@ public final class Lane {
     private boolean interrupted;
     private boolean lacksCurrentInput;
     private long stateBytes;
+    private long exclusiveBytes;
     private long errorCount;
 
     /** Continues a pipeline that has been advanced to {@code cursor}. */
     public Lane(FragmentProgram program, Pipeline pipeline, long cursor) {
         this(program, pipeline, cursor, cursor);
         stateBytes = pipeline.estimateStateBytes();
+        exclusiveBytes = stateBytes;
         errorCount = pipeline.getErrorCount();
     }
 
@@ -61,9 +63,20 @@ public final class Lane {
         if (needsFork(newOutputFrom)) {
             branch = new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
             branch.absences.addAll(absences);
+            branch.exclusiveBytes = estimateBranchBytes(newOutputFrom);
         }
         branch.errorCount = errorCount;
         return branch;
+    }
+
+    /** Returns the memory that {@link #branch} takes. */
+    long estimateBranchBytes(long newOutputFrom) {
+        return needsFork(newOutputFrom) && pipeline != null ? pipeline.estimateForkBytes() : 0;
+    }
+
+    /** Returns the size of the state that no earlier lane shares, after the last step. */
+    long getExclusiveBytes() {
+        return exclusiveBytes;
     }
 
     /** Returns whether {@link #branch} uses this lane's state. */
@@ -88,9 +101,14 @@ public final class Lane {
     void separateProgram() {
         program = program.recompile();
         if (pipeline != null) {
-            WireWriter state = new WireWriter();
+            WireWriter state = WireWriter.createChunked(0);
             pipeline.writeCheckpoint(state);
-            pipeline = program.factory().restore(new WireReader(state.toByteArray()));
+            // The old state is freed before the new one is built. If that fails, the lane has none.
+            pipeline = null;
+            interrupted = true;
+            pipeline = program.factory().restore(new WireReader(state.toChunks()));
+            interrupted = false;
+            exclusiveBytes = pipeline.estimateStateBytes();
         }
     }
 
@@ -99,7 +117,7 @@ public final class Lane {
         outputFrom = newOutputFrom;
         if (program.findWarmUpStart(newOutputFrom) > cursor) {
             cursor = program.findWarmUpStart(newOutputFrom);
-            pipeline = null;
+            releasePipeline();
             absences = new AbsenceTracker(program.lookback());
         }
     }
@@ -148,9 +166,14 @@ public final class Lane {
 
     /** Frees the memory of a lane that has failed. It then counts as interrupted. */
     public void discardState() {
+        releasePipeline();
+        interrupted = true;
+    }
+
+    private void releasePipeline() {
         pipeline = null;
         stateBytes = 0;
-        interrupted = true;
+        exclusiveBytes = 0;
     }
 
     /** Returns whether input was absent from the last step. */
@@ -252,6 +275,7 @@ public final class Lane {
         public void advanceLane() {
             errorCount += from < outputFrom ? 0 : operators.getErrorCount() - previousErrorCount;
             stateBytes = operators.estimateStateBytes();
+            exclusiveBytes = stateBytes - operators.estimateSharedBytes();
             cursor = boundary;
             interrupted = false;
         }

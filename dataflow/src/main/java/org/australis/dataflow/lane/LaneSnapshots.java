@@ -9,12 +9,14 @@ final class LaneSnapshots {
     private static final int MAX_COUNT = 4;
 
     private final boolean enabled;
+    private final LaneMemory memory;
     /** In ascending order of cursor. */
     private final ArrayDeque<Lane> snapshots = new ArrayDeque<>();
 
     private long nextSnapshotNanos;
 
-    LaneSnapshots(long lookback) {
+    LaneSnapshots(long lookback, LaneMemory memory) {
+        this.memory = memory;
         enabled = lookback > PERIOD_NANOS;
     }
 
@@ -25,11 +27,22 @@ final class LaneSnapshots {
                 && lane.getCursor() == lane.getOutputFrontier()
                 && (snapshots.isEmpty() || snapshots.getLast().getCursor() < lane.getCursor())) {
             nextSnapshotNanos = now + PERIOD_NANOS;
-            snapshots.addLast(lane.branch(lane.getCursor()));
-            if (snapshots.size() > MAX_COUNT) {
-                snapshots.removeFirst();
+            long byteCount = lane.estimateBranchBytes(lane.getCursor());
+            if (snapshots.size() == MAX_COUNT || !memory.hasCapacityForSnapshot(byteCount)) {
+                snapshots.pollFirst();
+            }
+            if (memory.hasCapacityForSnapshot(byteCount)) {
+                snapshots.addLast(lane.branch(lane.getCursor()));
             }
         }
+    }
+
+    long estimateBytes() {
+        long byteCount = 0;
+        for (Lane snapshot : snapshots) {
+            byteCount += snapshot.getExclusiveBytes();
+        }
+        return byteCount;
     }
 
     /** Drops the snapshots that a change at {@code time} affects, and returns the latest lane that it does not. */

@@ -266,7 +266,7 @@ final class Lanes {
         return !stateWaiters.isEmpty() && !stableLane.hasUsableState();
     }
 
-    private long findTentativeStart() {
+    long findTentativeStart() {
         return liveInput.findTentativeStart(stableLane.getOutputFrontier());
     }
 

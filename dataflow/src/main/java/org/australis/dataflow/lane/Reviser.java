@@ -58,10 +58,10 @@ final class Reviser {
 
     private long pauseEndNanos = Long.MIN_VALUE;
 
-    Reviser(long lookback, OriginTimeline timeline) {
+    Reviser(long lookback, OriginTimeline timeline, LaneSnapshots snapshots) {
         this.lookback = lookback;
         this.timeline = timeline;
-        snapshots = new LaneSnapshots(lookback);
+        this.snapshots = snapshots;
     }
 
     /** {@code originNanos} is when the changed input was sent, if that is known. */

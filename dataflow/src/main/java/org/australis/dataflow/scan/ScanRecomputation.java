@@ -8,6 +8,7 @@ import org.australis.core.io.Scheduler;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.FeedProvider;
+import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Segment;
@@ -150,6 +151,9 @@ final class ScanRecomputation implements FeedProvider.Transfer {
 
     void onFailure(RuntimeException error) {
         scan.onFailure(error);
+        if (FragmentFailures.isPermanent(error)) {
+            scan.getBroadcaster(output).limitStableFrontier(lane.getOutputFrontier());
+        }
         session.close();
     }
 

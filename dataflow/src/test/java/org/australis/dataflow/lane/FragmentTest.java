@@ -145,7 +145,7 @@ class FragmentTest {
                 1);
         fragment = new Fragment(
                 environment,
-                new StepResources(environment.scheduler()),
+                new StepResources(environment.scheduler(), environment.capacities()),
                 program,
                 union,
                 Lane.createEmpty(program, 0),

@@ -65,7 +65,7 @@ final class ScanFixture implements FragmentOutput {
             environment, "copy", new TableDefinition("events", SCHEMA, false, 0, -1, -1, Map.of()), 64 << 10);
     private final List<Bucket> buckets = new ArrayList<>();
     private final List<Bucket> newestOutput = new ArrayList<>();
-    private final StepResources resources = new StepResources(environment.scheduler());
+    private final StepResources resources = new StepResources(environment.scheduler(), environment.capacities());
     private final long lookback;
     private boolean hasConfirmed;
     private ScanInput input;

@@ -44,8 +44,8 @@ final class ArrayAccumulator implements Accumulator {
         }
     }
 
-    /** Appends the array of a group, or for ARG_MIN and ARG_MAX its first element. */
-    void appendResult(AggregateCall call, int group, ColumnBuilder result) {
+    /** Appends the array of a group, or for ARG_MIN and ARG_MAX its first element. {@code precedingBytes} count toward the limit. */
+    void appendResult(AggregateCall call, int group, ColumnBuilder result, long precedingBytes) {
         TreeMap<byte[], Long> counts = countsByGroup.get(group);
         PhysicalType type = call.argumentType().physicalType();
         if (counts.isEmpty()) {
@@ -53,14 +53,14 @@ final class ArrayAccumulator implements Accumulator {
         } else if (call.kind() != AggregateCall.Kind.ARRAY_AGG) {
             SortedValueCodec.decodeValue(counts.firstKey(), type, result);
         } else {
-            appendArray(call, counts, result);
+            appendArray(call, counts, result, precedingBytes);
         }
     }
 
     Column buildResults(AggregateCall call, int groupCount) {
         ColumnBuilder result = new ColumnBuilder(PhysicalType.BYTES, groupCount);
         for (int group = 0; group < groupCount; group++) {
-            appendResult(call, group, result);
+            appendResult(call, group, result, result.getDataBytes());
         }
         return result.build();
     }
@@ -120,17 +120,19 @@ final class ArrayAccumulator implements Accumulator {
         entryBytes += (long) (counts.size() - previousSize) * (encoded.length + ENTRY_OVERHEAD_BYTES);
     }
 
-    private static void appendArray(AggregateCall call, NavigableMap<byte[], Long> counts, ColumnBuilder result) {
+    private static void appendArray(
+            AggregateCall call, NavigableMap<byte[], Long> counts, ColumnBuilder result, long precedingBytes) {
         ColumnBuilder values = new ColumnBuilder(call.argumentType().physicalType(), counts.size());
         List<@Nullable Object> elements = new ArrayList<>();
-        long resultBytes = result.build().estimateBytes(result.size());
+
+        long resultBytes = precedingBytes;
         for (Map.Entry<byte[], Long> entry : counts.entrySet()) {
             long copyCount = call.distinct() ? 1 : entry.getValue();
             resultBytes += copyCount * entry.getKey().length;
             if (resultBytes > MAX_RESULT_BYTES) {
                 throw new AustralisException(
                         AustralisException.Code.LIMIT_EXCEEDED,
-                        "the results of " + call.result().name() + " for one window or batch exceed " + MAX_RESULT_BYTES
+                        "the results of " + call.result().name() + " for one window or frame exceed " + MAX_RESULT_BYTES
                                 + " bytes; add DISTINCT or FILTER, or use a shorter window or frame");
             }
             SortedValueCodec.decodeValue(entry.getKey(), call.argumentType().physicalType(), values);

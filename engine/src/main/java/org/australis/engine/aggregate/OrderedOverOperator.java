@@ -9,20 +9,26 @@ import org.australis.engine.operator.Operator;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.PendingRows;
+import org.jspecify.annotations.Nullable;
 
 /** Executes {@link PlanNode.OrderedOver}. After sorting, the amortized time per row does not depend on the frames. */
 public final class OrderedOverOperator implements Operator {
     private final PlanNode.OrderedOver node;
     private final long minTime;
     private final PendingRows pendingRows;
-    private SortedPartitions partitions;
+
+    /** Null until it is needed, so that a fork only shares {@link #history}. */
+    private @Nullable SortedPartitions partitions;
+
+    /** The rows from which the partitions are built while they are null. */
+    private Batch history = Batch.EMPTY;
+
     private long errorCount;
 
     public OrderedOverOperator(PlanNode.OrderedOver node, long queryStart) {
         this.node = node;
         minTime = node.hasTimeKey() ? Timestamps.BEGINNING : queryStart;
         pendingRows = new PendingRows(node.time().index());
-        partitions = new SortedPartitions(node, Batch.EMPTY);
     }
 
     @Override
@@ -37,10 +43,11 @@ public final class OrderedOverOperator implements Operator {
         if (batch.isEmpty()) {
             return;
         }
-        BatchChunks.emitChunks(partitions.evaluateRows(batch), output);
-        errorCount += partitions.getErrorCount();
-        if (partitions.isMostlyExpired()) {
-            partitions = new SortedPartitions(node, partitions.listHistory());
+        SortedPartitions current = loadPartitions();
+        current.evaluateRows(batch, output);
+        errorCount += current.getErrorCount();
+        if (current.isMostlyExpired()) {
+            partitions = new SortedPartitions(node, current.listHistory());
         }
     }
 
@@ -48,7 +55,7 @@ public final class OrderedOverOperator implements Operator {
     public Operator fork() {
         OrderedOverOperator copy = new OrderedOverOperator(node, minTime);
         copy.pendingRows.copyFrom(pendingRows);
-        copy.partitions = new SortedPartitions(node, partitions.listHistory());
+        copy.history = partitions != null ? partitions.getRows() : history;
         copy.errorCount = errorCount;
         return copy;
     }
@@ -57,23 +64,32 @@ public final class OrderedOverOperator implements Operator {
     public void writeState(WireWriter writer) {
         writer.writeVarLong(errorCount);
         pendingRows.writeState(writer);
-        BatchChunks.writeBatch(writer, partitions.listHistory());
+        BatchChunks.writeBatch(writer, loadPartitions().listHistory());
     }
 
     @Override
     public void readState(WireReader reader) {
         errorCount = reader.readVarLong();
         pendingRows.readState(reader);
-        partitions = new SortedPartitions(node, BatchChunks.readBatch(reader));
+        history = BatchChunks.readBatch(reader);
     }
 
     @Override
     public long estimateStateBytes() {
-        return pendingRows.estimateBytes() + partitions.estimateBytes();
+        return pendingRows.estimateBytes()
+                + (partitions != null ? partitions.estimateBytes() : history.estimateBytes());
     }
 
     @Override
     public long getErrorCount() {
         return errorCount;
+    }
+
+    private SortedPartitions loadPartitions() {
+        if (partitions == null) {
+            partitions = new SortedPartitions(node, history);
+            history = Batch.EMPTY;
+        }
+        return partitions;
     }
 }

@@ -1,9 +1,7 @@
 package org.australis.engine.aggregate;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
-import org.australis.core.batch.Column;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -41,10 +39,8 @@ public final class OverOperator implements Operator {
         long timeLimit = Timestamps.subtract(boundary, node.time().maxOffset());
         Batch batch = pendingRows.removeBefore(timeLimit);
         if (!batch.isEmpty()) {
-            List<Column> results = current.aggregateRows(batch);
+            current.aggregateRows(batch, output);
             errorCount += current.getErrorCount();
-            BatchChunks.emitChunks(
-                    BatchChunks.extendRows(batch, results, node.time().maxOffset()), output);
         }
         current.expireRowsBefore(Timestamps.subtract(timeLimit, node.preceding()));
         boolean isMostlyExpired =

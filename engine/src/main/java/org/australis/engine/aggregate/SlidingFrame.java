@@ -2,12 +2,13 @@ package org.australis.engine.aggregate;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
-import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.PlanNode;
+import org.australis.engine.state.BatchChunks;
 import org.australis.engine.state.KeyTable;
 
 /**
@@ -51,23 +52,28 @@ final class SlidingFrame {
         return errorCount;
     }
 
-    /** Adds a non-empty sorted batch that is later than all stored rows, and returns one result column per call. */
-    List<Column> aggregateRows(Batch batch) {
-        List<ColumnBuilder> results = node.calls().stream()
-                .map(call -> new ColumnBuilder(call.result().type().physicalType(), batch.rowCount()))
-                .toList();
+    /** Adds a non-empty sorted batch that is later than all stored rows, and emits it with one result column per call. */
+    void aggregateRows(Batch batch, Consumer<Batch> output) {
         errorCount = 0;
         int firstNewRow = endRow;
         appendRows(batch);
-        for (int row = firstNewRow; row < rows.rowCount(); row++) {
-            // The frame of a row includes its peers: the rows with the same time.
-            addRowsThrough(rows.times()[row]);
-            expireRowsBefore(Timestamps.subtract(rows.times()[row], node.preceding()));
-            for (int index = 0; index < aggregates.length; index++) {
-                errorCount += aggregates[index].appendResult(rowPartitions.getInt(row), results.get(index));
-            }
+        BatchChunks.emitWithResults(
+                batch,
+                node.calls().stream()
+                        .map(call -> call.result().type().physicalType())
+                        .toList(),
+                node.time().maxOffset(),
+                (results, row) -> appendResults(firstNewRow + row, results),
+                output);
+    }
+
+    private void appendResults(int row, List<ColumnBuilder> results) {
+        // The frame of a row includes its peers: the rows with the same time.
+        addRowsThrough(rows.times()[row]);
+        expireRowsBefore(Timestamps.subtract(rows.times()[row], node.preceding()));
+        for (int index = 0; index < aggregates.length; index++) {
+            errorCount += aggregates[index].appendResult(rowPartitions.getInt(row), results.get(index));
         }
-        return results.stream().map(ColumnBuilder::build).toList();
     }
 
     void expireRowsBefore(long time) {

@@ -33,7 +33,7 @@ final class SlidingSortedValues implements SlidingAggregate {
 
     @Override
     public int appendResult(int partition, ColumnBuilder result) {
-        values.appendResult(call, partition, result);
+        values.appendResult(call, partition, result, 0);
         return 0;
     }
 

@@ -3,10 +3,9 @@ package org.australis.engine.aggregate;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchBuilder;
-import org.australis.core.batch.Column;
-import org.australis.core.batch.ColumnBuilder;
 import org.australis.engine.plan.OrderedCall;
 import org.australis.engine.plan.PlanNode;
 import org.australis.engine.rank.RankOrder;
@@ -50,24 +49,36 @@ final class SortedPartitions {
         }
     }
 
-    /** Adds a non-empty batch whose times are ascending and later than all stored rows, and returns its output rows. */
-    Batch evaluateRows(Batch input) {
+    /** Adds a non-empty batch whose times are ascending and later than all stored rows, and emits its output rows. */
+    void evaluateRows(Batch input, Consumer<Batch> output) {
         Batch batch = order.sortEqualTimes(input);
         int[] partitions = keys.assignIds(batch, node.keys());
         int[] indexes = appendRows(batch, partitions);
         errorCount = 0;
-        List<Column> results = new ArrayList<>();
-        for (int call = 0; call < functions.size(); call++) {
-            OrderedFunction function = functions.get(call);
-            ColumnBuilder result =
-                    new ColumnBuilder(node.calls().get(call).result().type().physicalType(), indexes.length);
-            for (int row = 0; row < indexes.length; row++) {
-                errorCount += function.appendResult(
-                        rows, partitions[row], rowsByPartition.get(partitions[row]), indexes[row], result);
-            }
-            results.add(result.build());
-        }
-        return BatchChunks.extendRows(batch, results, node.time().maxOffset());
+        BatchChunks.emitWithResults(
+                batch,
+                node.calls().stream()
+                        .map(call -> call.result().type().physicalType())
+                        .toList(),
+                node.time().maxOffset(),
+                (results, row) -> {
+                    for (int call = 0; call < functions.size(); call++) {
+                        errorCount += functions
+                                .get(call)
+                                .appendResult(
+                                        rows,
+                                        partitions[row],
+                                        rowsByPartition.get(partitions[row]),
+                                        indexes[row],
+                                        results.get(call));
+                    }
+                },
+                output);
+    }
+
+    /** Returns all stored rows, which include the history. The batch is immutable. */
+    Batch getRows() {
+        return rows;
     }
 
     /** Returns the number of results that overflowed their type in the last {@link #evaluateRows}. */

@@ -14,6 +14,9 @@ final class BoundTerm {
     /** Keeps a kernel well below the JVM's limit of 64 KiB of code per method. */
     private static final int MAX_TERM_COUNT = 1200;
 
+    /** The rows between two checks of a text column's size. Each can add 1 MiB. */
+    private static final int TEXT_RANGE_LENGTH = 4;
+
     private final Term shapeTerm;
     private final PhysicalType storage;
     private final Term.Input[] inputs;
@@ -53,11 +56,19 @@ final class BoundTerm {
                 .filter(columns, parameters, failures, from, to, rows.leftRows(), rows.rightRows());
     }
 
-    Column project(Column[] input, int rowCount, ScratchArrays arrays, FailureListener failures) {
+    /** Returns null if the column has more than {@code maxTextBytes} of text. */
+    @Nullable
+    Column tryProject(Column[] input, int rowCount, ScratchArrays arrays, FailureListener failures, long maxTextBytes) {
         Column[] columns = selectInputs(input, input);
         ColumnBuilder output = arrays.acquireBuilder(storage);
-        getKernel(Kernel.Loop.PROJECTION, hasNulls(columns), false)
-                .project(columns, parameters, failures, 0, rowCount, output);
+        Kernel kernel = getKernel(Kernel.Loop.PROJECTION, hasNulls(columns), false);
+        int rangeLength = storage == PhysicalType.BYTES ? TEXT_RANGE_LENGTH : rowCount;
+        for (int from = 0; from < rowCount; from += rangeLength) {
+            kernel.project(columns, parameters, failures, from, Math.min(rowCount, from + rangeLength), output);
+            if (output.getDataBytes() > maxTextBytes) {
+                return null;
+            }
+        }
         return output.build();
     }
 

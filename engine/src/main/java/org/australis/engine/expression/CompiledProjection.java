@@ -1,6 +1,7 @@
 package org.australis.engine.expression;
 
 import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.PhysicalType;
 import org.australis.engine.plan.Expression;
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes one expression for every row of a batch. It is thread-safe. */
 public final class CompiledProjection {
+    /** Bounds the computed text of rows that the caller does not divide. */
+    public static final long MAX_TEXT_BYTES = 32 << 20;
+
     private final Term term;
 
     /** Null for a plain column reference, whose column is passed through. */
@@ -42,14 +46,25 @@ public final class CompiledProjection {
 
     public Column evaluate(Column[] input, int rowCount, FailureListener failures) {
         try (ScratchArrays arrays = new ScratchArrays(rowCount, true)) {
-            return evaluate(input, rowCount, arrays, failures);
+            Column column = tryEvaluate(input, rowCount, arrays, failures, MAX_TEXT_BYTES);
+            if (column == null) {
+                throw createTextLimitError(rowCount);
+            }
+            return column;
         }
     }
 
-    /** Computes the column in an array from {@code arrays}. */
-    public Column evaluate(Column[] input, int rowCount, ScratchArrays arrays, FailureListener failures) {
+    public static AustralisException createTextLimitError(int rowCount) {
+        return new AustralisException(
+                AustralisException.Code.LIMIT_EXCEEDED,
+                "expressions produced more than " + MAX_TEXT_BYTES + " bytes of text for " + rowCount + " row(s)");
+    }
+
+    /** Computes the column in an array from {@code arrays}. Returns null if it computes more than {@code maxTextBytes} of text. */
+    public @Nullable Column tryEvaluate(
+            Column[] input, int rowCount, ScratchArrays arrays, FailureListener failures, long maxTextBytes) {
         return boundTerm == null
                 ? input[((Term.Input) term).index()]
-                : boundTerm.project(input, rowCount, arrays, failures);
+                : boundTerm.tryProject(input, rowCount, arrays, failures, maxTextBytes);
     }
 }

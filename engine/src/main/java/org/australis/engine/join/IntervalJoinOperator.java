@@ -217,6 +217,11 @@ public final class IntervalJoinOperator implements Operator {
     }
 
     @Override
+    public boolean sharesStateWithForks() {
+        return true;
+    }
+
+    @Override
     public void writeState(WireWriter writer) {
         writer.writeLong(previousBoundary);
         writer.writeVarLong(errors.getCount());

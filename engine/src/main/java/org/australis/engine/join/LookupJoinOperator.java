@@ -86,6 +86,11 @@ public final class LookupJoinOperator implements Operator {
     }
 
     @Override
+    public boolean sharesStateWithForks() {
+        return true;
+    }
+
+    @Override
     public void writeState(WireWriter writer) {
         writer.writeVarLong(errors.getCount());
         leftRows.writeState(writer);

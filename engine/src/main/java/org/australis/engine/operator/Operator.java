@@ -20,6 +20,11 @@ public interface Operator {
     /** Returns an independent copy, which shares immutable state. */
     Operator fork();
 
+    /** Returns whether a fork shares nearly all of the state, also after it has accepted more rows. */
+    default boolean sharesStateWithForks() {
+        return false;
+    }
+
     void writeState(WireWriter writer);
 
     /** Restores state into a new operator. */

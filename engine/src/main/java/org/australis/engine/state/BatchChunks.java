@@ -1,12 +1,16 @@
 package org.australis.engine.state;
 
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.ColumnBuilder;
 import org.australis.core.batch.DividedBatchCodec;
+import org.australis.core.schema.PhysicalType;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 
@@ -38,8 +42,22 @@ public final class BatchChunks {
         emitChunks(batch, chunk -> DividedBatchCodec.writeBatch(writer, chunk));
     }
 
+    /** Decodes the chunks twice, so that they are not all in memory beside their concatenation. */
     public static Batch readBatch(WireReader reader) {
-        return Batch.concatenate(reader.readList(DividedBatchCodec::readBatch));
+        List<WireReader> parts = reader.readList(DividedBatchCodec::skipParts).stream()
+                .flatMap(List::stream)
+                .toList();
+        return Batch.concatenate(new AbstractList<Batch>() {
+            @Override
+            public Batch get(int index) {
+                return DividedBatchCodec.readBatch(parts.get(index).duplicate());
+            }
+
+            @Override
+            public int size() {
+                return parts.size();
+            }
+        });
     }
 
     /** Returns an array of {@code rowCount} equal timestamps. */
@@ -55,5 +73,42 @@ public final class BatchChunks {
                 batch.rowCount(),
                 resultTimes,
                 Stream.concat(Stream.of(batch.columns()), columns.stream()).toArray(Column[]::new));
+    }
+
+    /**
+     * Emits {@code batch} like {@link #extendRows}, with the values that {@code resultAppender} appends for each row in turn. They
+     * can be far larger than the rows, so they leave in chunks.
+     */
+    public static void emitWithResults(
+            Batch batch,
+            List<PhysicalType> resultTypes,
+            long delay,
+            ObjIntConsumer<List<ColumnBuilder>> resultAppender,
+            Consumer<Batch> output) {
+        int maxRowCount = Math.clamp(
+                DividedBatchCodec.MAX_PART_BYTES / Long.BYTES / Math.max(1, resultTypes.size()),
+                1,
+                MAX_CHUNK_ROW_COUNT);
+        for (int first = 0, end = 0; first < batch.rowCount(); first = end) {
+            int capacity = Math.min(batch.rowCount() - first, maxRowCount);
+            List<ColumnBuilder> results = resultTypes.stream()
+                    .map(type -> new ColumnBuilder(type, capacity))
+                    .toList();
+            while (end < first + capacity && countDataBytes(results) < DividedBatchCodec.MAX_PART_BYTES) {
+                resultAppender.accept(results, end++);
+            }
+            output.accept(extendRows(
+                    batch.copyRange(first, end),
+                    results.stream().map(ColumnBuilder::build).toList(),
+                    delay));
+        }
+    }
+
+    private static long countDataBytes(List<ColumnBuilder> builders) {
+        long byteCount = 0;
+        for (int index = 0; index < builders.size(); index++) {
+            byteCount += builders.get(index).getDataBytes();
+        }
+        return byteCount;
     }
 }

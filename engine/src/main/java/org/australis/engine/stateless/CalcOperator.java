@@ -1,8 +1,10 @@
 package org.australis.engine.stateless;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.core.wire.WireReader;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class CalcOperator implements StatelessOperator {
     /** The selection vector and the columns of this many rows stay in the CPU cache between conjuncts. */
     private static final int BLOCK_ROW_COUNT = ScratchArrays.MAX_ROW_COUNT;
+
+    private static final long MAX_COMPUTED_BYTES = 4 << 20;
 
     private final Program program;
     private final ErrorCounter errors = new ErrorCounter();
@@ -83,8 +87,18 @@ public final class CalcOperator implements StatelessOperator {
 
     private void emitAllRows(Batch batch, Consumer<Batch> output) {
         try (ScratchArrays scratch = new ScratchArrays(batch.rowCount(), program.isOutputRetained())) {
-            output.accept(projectRows(batch.rowCount(), batch.times(), batch.columns(), scratch));
+            Batch result = tryProjectRows(batch.rowCount(), batch.times(), batch.columns(), scratch);
+            if (result != null) {
+                output.accept(result);
+            } else {
+                emitHalves(batch, IntStream.range(0, batch.rowCount()).toArray(), batch.rowCount(), output);
+            }
         }
+    }
+
+    private void emitHalves(Batch batch, int[] rows, int count, Consumer<Batch> output) {
+        emitSelectedRows(batch, rows, count / 2, output);
+        emitSelectedRows(batch, Arrays.copyOfRange(rows, count / 2, count), count - count / 2, output);
     }
 
     private void emitSelectedRows(Batch batch, int[] selectedRows, int count, Consumer<Batch> output) {
@@ -94,12 +108,17 @@ public final class CalcOperator implements StatelessOperator {
             emitAllRows(batch, columns -> reader.acceptSelection(columns, new RowSelection(selectedRows, count)));
         } else {
             try (ScratchArrays scratch = new ScratchArrays(count, program.isOutputRetained())) {
-                output.accept(projectSelectedRows(batch, selectedRows, count, scratch));
+                Batch result = tryProjectSelectedRows(batch, selectedRows, count, scratch);
+                if (result != null) {
+                    output.accept(result);
+                } else {
+                    emitHalves(batch, selectedRows, count, output);
+                }
             }
         }
     }
 
-    private Batch projectSelectedRows(Batch batch, int[] selectedRows, int count, ScratchArrays scratch) {
+    private @Nullable Batch tryProjectSelectedRows(Batch batch, int[] selectedRows, int count, ScratchArrays scratch) {
         Column.Longs times = (Column.Longs) scratch.gatherColumn(new Column.Longs(batch.times(), null), selectedRows);
         int timeColumn = batch.findTimeColumn();
         Column[] columns = batch.columns().clone();
@@ -107,13 +126,26 @@ public final class CalcOperator implements StatelessOperator {
             boolean isTimes = index == timeColumn && columns[index].nulls() == null;
             columns[index] = isTimes ? times : scratch.gatherColumn(columns[index], selectedRows);
         }
-        return projectRows(count, times.values(), columns, scratch);
+        return tryProjectRows(count, times.values(), columns, scratch);
     }
 
-    private Batch projectRows(int rowCount, long[] times, Column[] input, ScratchArrays scratch) {
+    /** Returns null, and counts no error, if the computed columns of several rows exceed {@link #MAX_COMPUTED_BYTES}. */
+    private @Nullable Batch tryProjectRows(int rowCount, long[] times, Column[] input, ScratchArrays scratch) {
+        long previousErrorCount = errors.getCount();
+        long remainingBytes = rowCount > 1 ? MAX_COMPUTED_BYTES : CompiledProjection.MAX_TEXT_BYTES;
         Column[] columns = new Column[program.projections().size()];
         for (int index = 0; index < columns.length; index++) {
-            columns[index] = program.projections().get(index).evaluate(input, rowCount, scratch, errors);
+            CompiledProjection projection = program.projections().get(index);
+            Column column = projection.tryEvaluate(input, rowCount, scratch, errors, remainingBytes);
+            if (column == null) {
+                if (rowCount == 1) {
+                    throw CompiledProjection.createTextLimitError(rowCount);
+                }
+                errors.setCount(previousErrorCount);
+                return null;
+            }
+            remainingBytes -= projection.isPassThrough() ? 0 : column.estimateBytes(rowCount);
+            columns[index] = column;
         }
         return new Batch(rowCount, times, columns);
     }

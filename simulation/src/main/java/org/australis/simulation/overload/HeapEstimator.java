@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * so the traversal ends at the simulation's own classes, which a tool such as JOL cannot do. The JDK's classes are closed to
  * reflection, so their content is read through their public methods.
  */
-final class HeapEstimator {
+public final class HeapEstimator {
     private static final int HEADER_BYTES = 12;
     private static final int ARRAY_HEADER_BYTES = 16;
     private static final int REFERENCE_BYTES = 4;
@@ -47,7 +47,7 @@ final class HeapEstimator {
     private HeapEstimator() {}
 
     /** Returns the bytes that are reachable from {@code root}, by the nearest class of the product that refers to them. */
-    static Map<Class<?>, Long> estimateBytes(Object root) {
+    public static Map<Class<?>, Long> estimateBytes(Object root) {
         HeapEstimator estimator = new HeapEstimator();
         Map<Class<?>, Long> bytesByOwner = new HashMap<>();
         estimator.addReference(root, root.getClass());

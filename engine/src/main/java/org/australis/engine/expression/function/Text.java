@@ -2,14 +2,12 @@ package org.australis.engine.expression.function;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import org.australis.core.AustralisException;
 import org.australis.core.batch.Column;
 import org.australis.core.batch.ColumnBuilder;
 import org.jspecify.annotations.Nullable;
 
 /** A VARCHAR or BINARY value: a view of {@code data[from..to)}. The JIT compiler removes most allocations of it. */
 public record Text(byte[] data, int from, int to) {
-    private static final int MAX_COLUMN_BYTES = 32 << 20;
 
     public static Text encode(String value) {
         byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
@@ -20,14 +18,9 @@ public record Text(byte[] data, int from, int to) {
         return new Text(column.data(), column.offsets()[row], column.offsets()[row + 1]);
     }
 
-    /** Appends a value to the output of a projection, and refuses a column that could exhaust the heap. */
+    /** Appends a value to the output of a projection. */
     public static void append(ColumnBuilder builder, Text value) {
-        long columnBytes = (long) ((Column.Bytes) builder.build()).offsets()[builder.size()] + value.length();
-        if (columnBytes > MAX_COLUMN_BYTES) {
-            throw new AustralisException(
-                    AustralisException.Code.LIMIT_EXCEEDED,
-                    "an expression produced more than " + MAX_COLUMN_BYTES + " bytes of text for one batch");
-        }
+
         builder.appendBytes(value.data, value.from, value.length());
     }
 

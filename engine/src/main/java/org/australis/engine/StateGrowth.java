@@ -1,0 +1,54 @@
+package org.australis.engine;
+
+import java.math.BigInteger;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.engine.plan.PlanNode;
+import org.australis.engine.plan.TimeColumn;
+
+/**
+ * Bounds the state that the input of a step adds before the step's boundary releases any.
+ *
+ * @param tablePeriod the shortest event time between two tables of an operator that has one per pane or time, or {@code Timestamps.END}
+ */
+record StateGrowth(long tablePeriod) {
+    private static final int BYTES_PER_INPUT_BYTE = 8;
+
+    /** Each row may be a new group, although a few tables would hold few. */
+    private static final int BYTES_PER_INPUT_BYTE_IN_MANY_TABLES = 32;
+
+    private static final int TABLE_BYTES_PER_COLUMN = 512;
+
+    static StateGrowth analyzePlan(PlanNode root) {
+        return new StateGrowth(findTablePeriod(root));
+    }
+
+    /** Returns the growth by {@code rows}, whose times are in {@code [from, limit)}. */
+    long estimateMaxBytes(Batch rows, long from, long limit) {
+        long tableCount = (long) Math.min(rows.rowCount(), ((double) limit - from) / tablePeriod + 1);
+        return rows.estimateBytes() * (tableCount > 2 ? BYTES_PER_INPUT_BYTE_IN_MANY_TABLES : BYTES_PER_INPUT_BYTE)
+                + tableCount * (rows.columns().length + 1) * TABLE_BYTES_PER_COLUMN;
+    }
+
+    private static long findTablePeriod(PlanNode node) {
+        long inputPeriod =
+                node.inputs().stream().mapToLong(StateGrowth::findTablePeriod).reduce(Timestamps.END, Math::min);
+        return Math.min(
+                inputPeriod,
+                switch (node) {
+                    case PlanNode.WindowAggregate window ->
+                        BigInteger.valueOf(window.slide())
+                                .gcd(BigInteger.valueOf(window.size()))
+                                .longValue();
+                    case PlanNode.WindowAssign window -> window.slide();
+                    case PlanNode.GroupAggregate group -> findPeriodOfTimes(group.time(), inputPeriod);
+                    case PlanNode.TopN topN -> findPeriodOfTimes(topN.time(), inputPeriod);
+                    default -> inputPeriod;
+                });
+    }
+
+    /** The time of a row itself has no offset, unlike a bound of its window. */
+    private static long findPeriodOfTimes(TimeColumn time, long inputPeriod) {
+        return time.maxOffset() == 0 || inputPeriod == Timestamps.END ? 1 : inputPeriod;
+    }
+}
