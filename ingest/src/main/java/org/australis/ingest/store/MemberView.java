@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -36,6 +37,7 @@ public final class MemberView implements PartitionView {
     private static final long RESULT_CACHE_BYTES = 8 << 20;
     private static final long RESULT_IDLE_TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
     private static final int STEP_CACHE_COUNT = 64;
+    private static final int STEP_BYTES_PER_ROW = 128;
 
     private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}
 
@@ -117,13 +119,41 @@ public final class MemberView implements PartitionView {
         Step step = new Step(from, limit, maxRowCount);
         Long end = stepEnds.get(step);
         if (end == null) {
-            end = store.findStepEnd(from, limit, maxRowCount);
+            end = computeStepEnd(from, limit, maxRowCount);
             stepEnds.put(step, end);
             if (stepEnds.size() > STEP_CACHE_COUNT) {
                 stepEnds.pollFirstEntry();
             }
         }
         return end;
+    }
+
+    /** Takes fewer rows if they are wide, so that the memory of a step is bounded too. */
+    private long computeStepEnd(long from, long limit, int maxRowCount) {
+        long maxBytes = (long) maxRowCount * STEP_BYTES_PER_ROW;
+        for (int rowCount = maxRowCount; ; ) {
+            long end = store.findStepEnd(from, limit, rowCount);
+            long fittingRowCount = Math.max(1, maxBytes / estimateRowBytes(from, end));
+            if (fittingRowCount > rowCount / 2) {
+                return end;
+            }
+            rowCount = (int) fittingRowCount;
+        }
+    }
+
+    /** Returns the mean decoded size of the logged rows around a span. Constant columns take no bytes in the log. */
+    private long estimateRowBytes(long from, long to) {
+        EntryLog log = store.getLog();
+        LongSummaryStatistics rowCounts = new LongSummaryStatistics();
+        LongSummaryStatistics byteCounts = new LongSummaryStatistics();
+        log.visitSegments(log.getContiguousStart(), from, to, (index, segment) -> {
+            rowCounts.accept(segment.rowCount());
+            byteCounts.accept(log.findRange(index, index + 1, 0).byteCount());
+            return true;
+        });
+        return Math.max(
+                (long) Long.BYTES * store.getColumns().getTable().schema().size(),
+                byteCounts.getSum() / Math.max(1, rowCounts.getSum()));
     }
 
     @Override
