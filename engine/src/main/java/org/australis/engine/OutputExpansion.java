@@ -22,7 +22,8 @@ final class OutputExpansion {
             ScalarFunction.LPAD,
             ScalarFunction.RPAD,
             ScalarFunction.REPLACE,
-            ScalarFunction.REGEXP_REPLACE);
+            ScalarFunction.REGEXP_REPLACE,
+            ScalarFunction.REGEXP_REPLACE_V1);
 
     private OutputExpansion() {}
 

@@ -84,6 +84,7 @@ public final class QueryPlanner {
 
     /** Reports the engine's own limits now, and not when a node starts a fragment of the stored plan. */
     private static QueryPlan requireCompilable(QueryPlan plan) {
+        PlanSizeLimit.checkPlan(plan);
         Map<String, Batch> emptyTables = new HashMap<>();
         plan.referenceTables().forEach(name -> emptyTables.put(name, Batch.EMPTY));
         PipelineOptions options = new PipelineOptions(Timestamps.BEGINNING, emptyTables, Long.MAX_VALUE);

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlIntervalQualifier;
@@ -42,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds scalar expressions in one scope. */
 public final class ExpressionBinder {
-    /** Bounds the work on a simple CASE, whose operand the parser copies into each branch. */
-    private static final int MAX_VISIT_COUNT = 1_000_000;
 
     private static final int MAX_ROW_OFFSET = 100_000;
     private static final Set<SqlKind> COMPARISON_KINDS = Set.of(
@@ -59,7 +58,6 @@ public final class ExpressionBinder {
     private final @Nullable Function<SqlCall, Expression> aggregateBinder;
     private @Nullable FieldOperands fieldOperands;
     private int depth;
-    private int visitCount;
 
     ExpressionBinder(SyntaxTree tree, Scope scope) {
         this(tree, scope, null);
@@ -114,9 +112,13 @@ public final class ExpressionBinder {
 
     Expression bindExpression(SqlNode node) {
         Position position = tree.getPosition(node);
-        if (++depth > Expressions.MAX_DEPTH || ++visitCount > MAX_VISIT_COUNT) {
+        if (++depth > Expressions.MAX_DEPTH) {
             AustralisException error = Expressions.createLimitError();
             throw position.createError(error.code(), String.valueOf(error.getMessage()));
+        }
+        tree.getTermBudget().addTerms(1, position);
+        if (node instanceof SqlCharStringLiteral text) {
+            tree.getTermBudget().addText(text.getValueAs(String.class), position);
         }
         Expression expression = switch (node) {
             case SqlIdentifier identifier -> resolveColumn(identifier).value();

@@ -46,7 +46,7 @@ final class FromBinder {
 
     FromItem bindItem(SqlNode node) {
         queries.resolver().countOperator(tree.getPosition(node));
-        return switch (node.getKind()) {
+        FromItem item = switch (node.getKind()) {
             case IDENTIFIER -> {
                 SqlIdentifier name = (SqlIdentifier) node;
                 yield FromItem.fromQuery(queries.bindName(name), name.names.getLast());
@@ -61,6 +61,8 @@ final class FromBinder {
             case SNAPSHOT -> bindSnapshot((SqlSnapshot) node);
             default -> FromItem.fromQuery(queries.bindQuery(node), "");
         };
+        SelectItem.checkColumnCount(item.scope().entries().size(), tree.getPosition(node));
+        return item;
     }
 
     FromItem applyAlias(FromItem item, SqlCall alias) {

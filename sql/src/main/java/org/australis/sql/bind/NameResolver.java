@@ -13,6 +13,7 @@ import org.australis.sql.logical.Relation;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.TermBudget;
 
 /** Resolves the table and view names of one query. It expands views, and limits the size of the expansion. */
 public final class NameResolver {
@@ -22,6 +23,7 @@ public final class NameResolver {
     private final Set<String> dependencies = new LinkedHashSet<>();
     private final Set<String> expandingViews = new HashSet<>();
     private final Map<String, SyntaxTree> viewTrees = new HashMap<>();
+    private final TermBudget termBudget = new TermBudget();
     private int operatorCount;
 
     public NameResolver(SqlCatalog catalog) {
@@ -29,7 +31,7 @@ public final class NameResolver {
     }
 
     public BoundQuery bindQuery(SqlText select) {
-        return bindTree(SyntaxTree.parseQuery(select));
+        return bindTree(SyntaxTree.parseQuery(select, termBudget));
     }
 
     /** Returns the tables and views that have been resolved. */
@@ -51,7 +53,7 @@ public final class NameResolver {
             throw position.createError("view '" + name + "' refers to itself");
         }
         BoundQuery view = bindTree(viewTrees.computeIfAbsent(
-                name, _ -> SyntaxTree.parseQuery(new SqlText(text, new Position("view " + name, 1, 1)))));
+                name, _ -> SyntaxTree.parseQuery(new SqlText(text, new Position("view " + name, 1, 1)), termBudget)));
         expandingViews.remove(name);
         return view;
     }

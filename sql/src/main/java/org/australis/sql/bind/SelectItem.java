@@ -7,12 +7,15 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
+import org.australis.core.AustralisException;
 import org.australis.engine.plan.Expression;
 import org.australis.sql.parse.SyntaxTree;
 import org.australis.sql.syntax.Position;
 
 /** One column of a select list. */
 record SelectItem(String name, Expression value, Position position) {
+    private static final int MAX_COLUMN_COUNT = 8192;
+
     /** Binds a select list and expands its stars. An unnamed expression is called EXPR$n, as in Flink. */
     static List<SelectItem> bindItems(SyntaxTree tree, SqlSelect select, Scope scope, ExpressionBinder binder) {
         List<SelectItem> items = new ArrayList<>();
@@ -34,7 +37,17 @@ record SelectItem(String name, Expression value, Position position) {
             } else {
                 items.add(new SelectItem("EXPR$" + items.size(), binder.bindExpression(node), position));
             }
+            checkColumnCount(items.size(), position);
         }
+        tree.getTermBudget().addTerms(items.size(), tree.getPosition(select));
         return items;
+    }
+
+    static void checkColumnCount(int columnCount, Position position) {
+        if (columnCount > MAX_COLUMN_COUNT) {
+            throw position.createError(
+                    AustralisException.Code.LIMIT_EXCEEDED,
+                    "a select list or FROM clause has more than " + MAX_COLUMN_COUNT + " columns");
+        }
     }
 }

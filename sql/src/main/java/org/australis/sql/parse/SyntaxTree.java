@@ -14,12 +14,17 @@ import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.australis.core.AustralisException;
 import org.australis.sql.syntax.Position;
 import org.australis.sql.syntax.SqlText;
+import org.australis.sql.syntax.TermBudget;
 import org.australis.sql.syntax.Token;
 import org.jspecify.annotations.Nullable;
 
 /** Calcite's parse tree of one text, and the source positions of its nodes. */
 public final class SyntaxTree {
     private static final int MAX_LISTED_TOKEN_COUNT = 6;
+
+    /** A token and its node take the memory of this many terms. */
+    private static final int TERMS_PER_TOKEN = 3;
+
     private static final SqlParser.Config CONFIG = SqlParser.config()
             .withQuoting(Quoting.DOUBLE_QUOTE)
             .withUnquotedCasing(Casing.UNCHANGED)
@@ -30,14 +35,17 @@ public final class SyntaxTree {
     private final int[] depthsByLine;
 
     private final SqlNode root;
+    private final TermBudget termBudget;
 
-    private SyntaxTree(SqlText source, boolean isQuery) {
+    private SyntaxTree(SqlText source, boolean isQuery, TermBudget termBudget) {
+        this.termBudget = termBudget;
         TokenRewriter.Result rewritten =
                 TokenRewriter.rewriteText(source, SqlParser.create("", CONFIG).getMetadata()::isReservedWord);
         tokensByLine = rewritten.tokensByLine();
         if (tokensByLine.size() == 1) {
             throw source.start().createError("the SQL text is empty");
         }
+        termBudget.addTerms(TERMS_PER_TOKEN * tokensByLine.size(), source.start());
         depthsByLine = new int[tokensByLine.size()];
         for (int line = 0, depth = 0; line < depthsByLine.length; line++) {
             depth += tokensByLine.get(line).matches("(") ? 1 : 0;
@@ -52,12 +60,18 @@ public final class SyntaxTree {
         }
     }
 
-    public static SyntaxTree parseQuery(SqlText source) {
-        return new SyntaxTree(source, true);
+    /** A query and its views share {@code termBudget}. */
+    public static SyntaxTree parseQuery(SqlText source, TermBudget termBudget) {
+        return new SyntaxTree(source, true, termBudget);
     }
 
     public static SyntaxTree parseExpression(SqlText source) {
-        return new SyntaxTree(source, false);
+        return new SyntaxTree(source, false, new TermBudget());
+    }
+
+    /** Returns the budget for everything that is bound from this tree, however often. */
+    public TermBudget getTermBudget() {
+        return termBudget;
     }
 
     public SqlNode getRoot() {

@@ -18,6 +18,7 @@ import org.australis.sql.logical.Lists;
 import org.australis.sql.logical.Relation;
 import org.australis.sql.logical.Selection;
 import org.australis.sql.syntax.Position;
+import org.australis.sql.syntax.TermBudget;
 import org.australis.sql.time.RowTimes;
 import org.australis.sql.time.TimeAnalysis;
 
@@ -26,6 +27,7 @@ public final class OperatorPlanner {
     private static final int MAX_NAME_LENGTH = 48;
 
     private final Position queryPosition;
+    private final TermBudget termBudget = new TermBudget();
     private final List<TableDefinition> tables = new ArrayList<>();
     private final List<String> referenceTables = new ArrayList<>();
     private final TimeAnalysis times = new TimeAnalysis(tables::get);
@@ -148,7 +150,20 @@ public final class OperatorPlanner {
     }
 
     private Selection composeSelections(Selection outer, Selection inner) {
-        return queryPosition.locateErrors(() -> outer.composeWith(inner));
+        Selection composed = queryPosition.locateErrors(() -> outer.composeWith(inner));
+        composed.listExpressions().forEach(this::countTerms);
+        return composed;
+    }
+
+    /** Shared subexpressions count each time, since the next rewrite copies them. */
+    private void countTerms(Expression expression) {
+        if (expression instanceof Expression.Literal literal && literal.value() != null) {
+            termBudget.addText(literal.value(), queryPosition);
+        }
+        termBudget.addTerms(1, queryPosition);
+        if (expression instanceof Expression.Call call) {
+            call.arguments().forEach(this::countTerms);
+        }
     }
 
     private PlanNode planTable(TableDefinition table, Selection request) {
