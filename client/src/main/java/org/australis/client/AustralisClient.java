@@ -25,6 +25,7 @@ import org.australis.runtime.ProcessEnvironment;
 import org.australis.runtime.security.SecretFiles;
 import org.australis.transport.Endpoint;
 import org.australis.transport.Endpoints;
+import org.australis.transport.SubscriberMemory;
 
 /**
  * A thread-safe connection to a cluster. All its sources and subscriptions share one event loop. Methods block until
@@ -37,6 +38,7 @@ public final class AustralisClient implements AutoCloseable {
     private final Endpoint endpoint;
     private final AdminClient admin;
     private final boolean ownsProcess;
+    private final SubscriberMemory memory;
     /** The close method of each open source and subscription. */
     private final Map<Object, Runnable> openResources = new ConcurrentHashMap<>();
 
@@ -44,6 +46,10 @@ public final class AustralisClient implements AutoCloseable {
         this.loop = loop;
         this.endpoint = endpoint;
         this.ownsProcess = ownsProcess;
+        // An application may read its subscribers in any order, so none of them may wait for another.
+        memory = ownsProcess
+                ? SubscriberMemory.createUnlimited()
+                : new SubscriberMemory(endpoint.capacities().heapBytes() / 8);
         admin = loop.await(loop.process().compute(() -> new AdminClient(endpoint)));
     }
 
@@ -172,7 +178,7 @@ public final class AustralisClient implements AutoCloseable {
      * @param from the {@code to} of the last stable event received, or {@code Timestamps.BEGINNING}
      */
     public Subscription subscribe(String query, long from, QueryListener listener) {
-        Subscription subscription = new Subscription(loop.process(), openResources::remove);
+        Subscription subscription = new Subscription(loop.process(), memory, openResources::remove);
         openResources.put(subscription, subscription::close);
         subscription.start(endpoint, query, from, listener);
         return subscription;
@@ -189,7 +195,7 @@ public final class AustralisClient implements AutoCloseable {
     }
 
     private Subscriber openSubscriber(String query, long from, UnaryOperator<List<String>> replicaSelector) {
-        Subscriber subscriber = new Subscriber(loop, openResources::remove);
+        Subscriber subscriber = new Subscriber(loop, memory, openResources::remove);
         openResources.put(subscriber, subscriber::close);
         subscriber.start(endpoint, query, from, replicaSelector);
         return subscriber;

@@ -12,6 +12,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 import org.australis.transport.Endpoint;
+import org.australis.transport.SubscriberMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +29,23 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     private final Subscription subscription;
     private final Object monitor = new Object();
     private final ArrayDeque<QueryEvent> events = new ArrayDeque<>();
+    private final SubscriberMemory memory;
     private long queuedBytes;
+
+    /** The size of the event that the caller is processing. */
+    private long currentEventBytes;
+
+    private long heldBytes;
+    private boolean isClosedByCaller;
     private @Nullable QueryDescription query;
     private @Nullable AustralisException failure;
     private boolean paused;
     private boolean ended;
 
-    Subscriber(ClientLoop loop, Consumer<Object> closeListener) {
+    Subscriber(ClientLoop loop, SubscriberMemory memory, Consumer<Object> closeListener) {
+        this.memory = memory;
         this.loop = loop;
-        subscription = new Subscription(loop.process(), _ -> closeListener.accept(this));
+        subscription = new Subscription(loop.process(), memory, _ -> closeListener.accept(this));
     }
 
     /** Waits until a node has described the query. It does not wait once an event with a span has been returned. */
@@ -62,6 +71,8 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     @Override
     public boolean hasNext() {
         synchronized (monitor) {
+            currentEventBytes = 0;
+            updateHeldBytes();
             loop.waitUntil(monitor, () -> !events.isEmpty() || ended);
             if (events.isEmpty() && failure != null) {
                 throw ClientLoop.copyError(failure);
@@ -77,7 +88,8 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
                 throw new NoSuchElementException("the subscription has ended");
             }
             QueryEvent event = events.remove();
-            queuedBytes -= estimateBytes(event);
+            currentEventBytes = estimateBytes(event);
+            queuedBytes -= currentEventBytes;
             if (paused && queuedBytes < MAX_QUEUED_BYTES / 2) {
                 paused = false;
                 subscription.resume();
@@ -89,6 +101,20 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     /** Ends the subscription. The events that are already queued can still be read. */
     @Override
     public void close() {
+        synchronized (monitor) {
+            isClosedByCaller = true;
+            updateHeldBytes();
+        }
+        endSubscription();
+    }
+
+    private void updateHeldBytes() {
+        long byteCount = isClosedByCaller ? 0 : queuedBytes + currentEventBytes;
+        memory.addHeldBytes(byteCount - heldBytes);
+        heldBytes = byteCount;
+    }
+
+    private void endSubscription() {
         synchronized (monitor) {
             ended = true;
             monitor.notifyAll();
@@ -142,8 +168,9 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
                 }
                 events.add(event);
                 queuedBytes += estimateBytes(event);
+                updateHeldBytes();
                 if (event instanceof QueryEvent.Stable stable && stable.to() == Timestamps.END) {
-                    close();
+                    endSubscription();
                 } else if (!paused && queuedBytes > MAX_QUEUED_BYTES) {
                     paused = true;
                     subscription.pause();
@@ -157,7 +184,7 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
             synchronized (monitor) {
                 if (!ended) {
                     failure = error;
-                    close();
+                    endSubscription();
                 }
             }
         }

@@ -7,11 +7,13 @@ import org.australis.client.subscriber.QuerySubscription;
 import org.australis.core.io.Futures;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.transport.Endpoint;
+import org.australis.transport.SubscriberMemory;
 import org.jspecify.annotations.Nullable;
 
 /** The thread-safe handle of a subscription that has a listener. */
 public final class Subscription implements AutoCloseable {
     private final ProcessEnvironment process;
+    private final SubscriberMemory memory;
     private final Consumer<Object> closeListener;
     private volatile boolean closed;
     private volatile boolean paused;
@@ -19,7 +21,8 @@ public final class Subscription implements AutoCloseable {
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
     private @Nullable QuerySubscription subscription;
 
-    Subscription(ProcessEnvironment process, Consumer<Object> closeListener) {
+    Subscription(ProcessEnvironment process, SubscriberMemory memory, Consumer<Object> closeListener) {
+        this.memory = memory;
         this.process = process;
         this.closeListener = closeListener;
     }
@@ -51,7 +54,7 @@ public final class Subscription implements AutoCloseable {
             if (closed) {
                 return CompletableFuture.completedFuture(null);
             }
-            subscription = new QuerySubscription(endpoint, query, from, listener);
+            subscription = new QuerySubscription(endpoint, query, from, listener, memory);
             return closure;
         });
         Futures.addCallbacks(operation, _ -> {}, error -> {

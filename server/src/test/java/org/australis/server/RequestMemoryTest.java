@@ -17,9 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.australis.client.AustralisClient;
+import org.australis.client.Source;
+import org.australis.client.StreamWriter;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.runtime.ClusterDirectory;
@@ -98,6 +101,37 @@ class RequestMemoryTest {
         assertThat(client.executeSql("/* é€" + " ".repeat((16 << 20) - 20) + "*/ SHOW TABLES"))
                 .hasSize(1);
         assertResponse(send(createRequest("/v1/status")), 200, "\"streams\":[]");
+    }
+
+    @Test
+    void concurrentSubscribersReadAWindowNearItsQuota() {
+        client.executeSql("""
+                CREATE STREAM '0' INTO beams WITH (region = 'r01', start = 'earliest');
+                CREATE QUERY q WITH (replicas = 1, start = 'earliest') AS
+                SELECT snr, MAX(LPAD(CAST(snr AS VARCHAR), 1000, 'x')) AS label
+                FROM TABLE(TUMBLE(TABLE beams, DESCRIPTOR(ts), INTERVAL '1' HOUR)) GROUP BY window_start, window_end, snr""");
+        List<CompletableFuture<HttpResponse<Path>>> responses = IntStream.range(0, 16)
+                .mapToObj(index -> HTTP.sendAsync(
+                        createRequest("/v1/queries/q/events").build(),
+                        HttpResponse.BodyHandlers.ofFile(path.resolve("events-" + index))))
+                .toList();
+
+        try (Source source = client.openSource("beams")) {
+            StreamWriter writer = source.openStream("0");
+            IntStream.range(0, 20_000).forEach(row -> writer.appendRow(Instant.ofEpochMilli(row), 0, (double) row));
+            writer.closeStream().join();
+        }
+
+        assertThat(responses)
+                .allSatisfy(response -> assertThat(
+                                Files.readAllLines(response.join().body()).stream()
+                                        .filter(line -> line.startsWith("{\"type\":\"stable\""))
+                                        .mapToLong(line -> Pattern.compile("\"label\":")
+                                                .matcher(line)
+                                                .results()
+                                                .count())
+                                        .sum())
+                        .isEqualTo(20_000));
     }
 
     @Test

@@ -119,10 +119,10 @@ public final class EventJsonWriter {
         generator.writeArrayFieldStart("rows");
         if (!rows.isEmpty()) {
             QueryDescription description = query.get();
-            List<String> ids = computeRowIds(description, rows);
+            long[] ids = RowHash.hashKeys(rows, description.keyColumns());
             for (int row = 0; row < rows.rowCount(); row++) {
                 generator.writeStartObject();
-                generator.writeStringField("id", ids.get(row));
+                generator.writeStringField("id", HexFormat.of().toHexDigits(ids[row]));
                 JsonFields.writeTimestamp(generator, "time", rows.times()[row]);
                 writeValues(description.schema(), rows, row);
                 generator.writeEndObject();

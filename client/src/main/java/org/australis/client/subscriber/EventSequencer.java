@@ -3,6 +3,7 @@ package org.australis.client.subscriber;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowOrder;
 import org.australis.core.io.Clock;
@@ -30,6 +31,7 @@ final class EventSequencer {
     private final VersionMerger merger;
     private final int stepRowCount;
     private final long holdNanos;
+    private final Predicate<List<Segment>> hasMemoryFor;
     private final Consumer<QueryEvent> listener;
     private final OriginTimeline timeline;
     private final LatenessDetector lateness;
@@ -51,7 +53,9 @@ final class EventSequencer {
             VersionMerger merger,
             long holdNanos,
             MissingInput backlog,
+            Predicate<List<Segment>> hasMemoryFor,
             Consumer<QueryEvent> listener) {
+        this.hasMemoryFor = hasMemoryFor;
         this.clock = clock;
         this.feed = feed;
         this.merger = merger;
@@ -107,7 +111,7 @@ final class EventSequencer {
     }
 
     /**
-     * Delivers a bounded number of events. Returns false if none was due.
+     * Delivers a bounded number of events. Returns false if none was due, or there is no memory for its rows.
      *
      * @param statusListener runs before a tentative event, when the state and the missing input include it
      */
@@ -116,12 +120,10 @@ final class EventSequencer {
         pendingSpans.remove(Timestamps.BEGINNING, feed.getStableFrontier());
         Span pending = pendingSpans.findLast();
         if (pending != null && isLate()) {
-            deliverTentative(pending, statusListener);
-            return true;
+            return tryDeliverTentative(pending, statusListener);
         }
         if (stableFrontier < feed.getStableFrontier()) {
-            deliverStable();
-            return true;
+            return tryDeliverStable();
         }
         return false;
     }
@@ -131,8 +133,11 @@ final class EventSequencer {
                 || clock.monotonicNanos() - lastProgressNanos > holdNanos;
     }
 
-    private void deliverStable() {
+    private boolean tryDeliverStable() {
         long end = feed.findStepEnd(stableFrontier, feed.getStableFrontier(), stepRowCount);
+        if (!hasMemoryFor.test(feed.read(stableFrontier, end))) {
+            return false;
+        }
         Batch rows = RowOrder.sort(Batch.concatenate(removeStableRows(end)));
         long from = stableFrontier;
         stableFrontier = end;
@@ -142,6 +147,7 @@ final class EventSequencer {
         }
         deliveredSpans.remove(from, end);
         listener.accept(new QueryEvent.Stable(from, end, rows));
+        return true;
     }
 
     /** The encoded rows are freed before the caller copies the decoded ones. */
@@ -152,8 +158,11 @@ final class EventSequencer {
         return parts;
     }
 
-    private void deliverTentative(Span pending, Runnable statusListener) {
+    private boolean tryDeliverTentative(Span pending, Runnable statusListener) {
         long end = feed.findStepEnd(pending.from(), pending.to(), stepRowCount);
+        if (!hasMemoryFor.test(feed.read(pending.from(), end))) {
+            return false;
+        }
         long rowCount = 0;
         for (List<Segment> versions : merger.readVersions(pending.from(), end)) {
             Segment first = versions.getFirst();
@@ -181,6 +190,7 @@ final class EventSequencer {
             listener.accept(event);
         }
         pendingSpans.remove(pending.from(), end);
+        return true;
     }
 
     private QueryEvent.Version decodeVersion(Segment segment) {

@@ -1,5 +1,6 @@
 package org.australis.client.subscriber;
 
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import org.australis.client.admin.AdminClient;
@@ -18,6 +19,7 @@ import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.transport.Endpoint;
+import org.australis.transport.SubscriberMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,7 @@ public final class QuerySubscription {
     private final String queryName;
     private final long from;
     private final QueryListener listener;
+    private final SubscriberMemory memory;
     private final String spoolDirectory;
     private final Scheduler.Timer pollTimer;
     private final StatusTracker statusTracker;
@@ -60,11 +63,22 @@ public final class QuerySubscription {
     private long lastEventNanos;
     private long nextDescribeNanos;
     private boolean hasDeliveredStable;
+    private boolean isPauseRequested;
+
+    /** By the owner, or until there is memory for the next event. */
     private boolean paused;
+
     private boolean closed;
 
     /** Subscribes to the stable output from {@code from} on. {@code Timestamps.BEGINNING} is the start of the retained record. */
     public QuerySubscription(Endpoint endpoint, String queryName, long from, QueryListener listener) {
+        this(endpoint, queryName, from, listener, SubscriberMemory.createUnlimited());
+    }
+
+    /** Creates a subscription that receives and decodes large segments only while {@code memory} has capacity. */
+    public QuerySubscription(
+            Endpoint endpoint, String queryName, long from, QueryListener listener, SubscriberMemory memory) {
+        this.memory = memory;
         this.endpoint = endpoint;
         this.queryName = queryName;
         this.from = from;
@@ -86,10 +100,12 @@ public final class QuerySubscription {
 
     /** Stops the events after the current few. Nothing accumulates: the replicas are read again after {@link #resume}. */
     public void pause() {
+        isPauseRequested = true;
         paused = true;
     }
 
     public void resume() {
+        isPauseRequested = false;
         if (paused) {
             paused = false;
             endpoint.scheduler().execute(this::poll);
@@ -188,6 +204,7 @@ public final class QuerySubscription {
                 merger,
                 description.maxDelayNanos() / 2,
                 describeOutput(description, MissingInput.Cause.BACKLOG, start),
+                segments -> requestMemory(segments, description),
                 this::deliver);
         if (previous != null) {
             sequencer.adoptDeliveredSpans(previous);
@@ -201,6 +218,7 @@ public final class QuerySubscription {
                 target,
                 FeedReceiver.Mode.ALL_REPLICAS,
                 new ReceiverListener());
+        newReceiver.limitMemory(memory);
         newReceiver.limitSpan(Objects.requireNonNull(versions).findSpan(description));
         VersionMerger targetMerger = Objects.requireNonNull(merger);
         newReceiver.setMerger(
@@ -242,6 +260,7 @@ public final class QuerySubscription {
         if (versions != null && sequencer != null) {
             leases.renewIfDue(versions, sequencer.getStableFrontier());
         }
+        paused = paused && (isPauseRequested || !memory.hasCapacityFor(Long.MAX_VALUE));
         if (paused) {
             // A short pause keeps the sessions; what arrives meanwhile is spooled.
             if (now - lastEventNanos > KEEPALIVE_NANOS) {
@@ -345,13 +364,30 @@ public final class QuerySubscription {
         EventSequencer current = sequencer;
         boolean hasMore = current != null;
         while (current != null && hasMore && !paused && !closed) {
-            hasMore = current.deliverNext(this::deliverStatusChange);
+            try {
+                hasMore = current.deliverNext(this::deliverStatusChange);
+            } catch (AustralisException | UncheckedIOException exception) {
+                fail(new AustralisException(
+                        AustralisException.Code.INTERNAL,
+                        "cannot read the received output of query " + queryName + ": " + exception.getMessage(),
+                        exception));
+            }
         }
         if (current != null && current.getStableFrontier() == Timestamps.END) {
             close();
         } else if (!paused) {
             deliverStatusChange();
         }
+    }
+
+    /** Returns whether the segments may be decoded now, and otherwise pauses until there is memory. */
+    private boolean requestMemory(List<Segment> segments, AdminMethods.QueryDescription description) {
+        long rowBytes = Long.BYTES * (description.schema().size() + 1L);
+        boolean hasCapacity = memory.hasCapacityFor(segments.stream()
+                .mapToLong(segment -> segment.estimateBytes() + rowBytes * segment.getRowCount())
+                .sum());
+        paused |= !hasCapacity;
+        return hasCapacity;
     }
 
     private void deliverStatusChange() {

@@ -165,6 +165,7 @@ final class BacklogFetcher implements SessionHandler {
         request = new FeedRequest.Fetch(feedId, from, to);
         if (session == null) {
             session = endpoint.messenger().connect(upstream.getNodeName(), Service.FEED, TrafficClass.BULK, this);
+            receiver.configureSession(session);
         } else {
             session.send(request::write);
         }

@@ -15,6 +15,8 @@ import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
+import org.australis.transport.SubscriberMemory;
+import org.australis.transport.session.Session;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,7 @@ public final class FeedReceiver {
 
     private boolean isExtensionScheduled;
     private @Nullable SegmentMerger merger;
+    private @Nullable SubscriberMemory memory;
     private boolean closed;
 
     public FeedReceiver(Endpoint endpoint, FeedId feedId, Feed feed, Mode mode, Listener listener) {
@@ -89,6 +92,17 @@ public final class FeedReceiver {
     /** Extends the feed's stable prefix over early segments in short tasks. The feed must not outlive this receiver. */
     public void enableDeferredExtension() {
         feed.setDeferralListener(this::scheduleExtension);
+    }
+
+    /** Receives large segments only while {@code newMemory} has capacity, and fetches the others later. Call it first. */
+    public void limitMemory(SubscriberMemory newMemory) {
+        memory = newMemory;
+    }
+
+    void configureSession(Session session) {
+        if (memory != null) {
+            session.limitMessageMemory(memory);
+        }
     }
 
     /** Stores segments through {@code newMerger} instead of {@link Feed#accept}. */

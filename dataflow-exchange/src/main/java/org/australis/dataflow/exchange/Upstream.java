@@ -61,6 +61,7 @@ final class Upstream implements SessionHandler {
         this.nodeName = nodeName;
         createdNanos = endpoint.monotonicNanos();
         session = endpoint.messenger().connect(nodeName, Service.FEED, TrafficClass.LIVE, this);
+        receiver.configureSession(session);
         // The replicas of a stage are in different regions, but a region's input may be reachable only through a relay.
         if (receiver.getFeedId() instanceof FeedId.Scan) {
             session.keepStandbyRelays();

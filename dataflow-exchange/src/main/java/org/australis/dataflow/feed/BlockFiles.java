@@ -1,5 +1,6 @@
 package org.australis.dataflow.feed;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -53,6 +54,9 @@ final class BlockFiles {
     private long appendedBytes;
     private boolean closed;
     private List<Segment> cachedBlock = List.of();
+
+    /** A block of one timestamp can fill a memory quota, and every feed would keep one for as long as it is not read. */
+    private SoftReference<List<Segment>> cachedLargeBlock = new SoftReference<>(List.of());
 
     BlockFiles(Storage storage, String directory) {
         this.storage = storage;
@@ -158,17 +162,21 @@ final class BlockFiles {
 
     /** Returns the block that contains {@code time}. It may end after the log does. Throws CORRUPT if it is damaged. */
     List<Segment> readBlock(long time) {
-        if (cachedBlock.isEmpty()
-                || time < cachedBlock.getFirst().from()
-                || time >= cachedBlock.getLast().to()) {
-            List<Segment> block = tryReadBlock(time);
-            if (block == null) {
-                throw AustralisException.corrupt(
-                        directory + " has a missing or corrupt record for " + new Span(time, recordDamage(time)));
-            }
+        List<Segment> candidate = containsTime(cachedBlock, time) ? cachedBlock : cachedLargeBlock.get();
+        if (candidate != null && containsTime(candidate, time)) {
+            return candidate;
+        }
+        List<Segment> block = tryReadBlock(time);
+        if (block == null) {
+            throw AustralisException.corrupt(
+                    directory + " has a missing or corrupt record for " + new Span(time, recordDamage(time)));
+        }
+        if (block.getLast().isLarge()) {
+            cachedLargeBlock = new SoftReference<>(block);
+        } else {
             cachedBlock = block;
         }
-        return cachedBlock;
+        return block;
     }
 
     /** See {@link BlockFile#prefetchBlocks}. The files may be closed by the time of the callback. */
@@ -237,6 +245,12 @@ final class BlockFiles {
         if (!file.isSealed()) {
             unsealedFiles.add(file);
         }
+    }
+
+    private static boolean containsTime(List<Segment> block, long time) {
+        return !block.isEmpty()
+                && time >= block.getFirst().from()
+                && time < block.getLast().to();
     }
 
     private void closeActiveFile() {

@@ -116,7 +116,8 @@ public final class Overlay {
         if (segment.getRowCount() > 0) {
             unspilled.addLast(segment);
             unspilledBytes += segment.estimateBytes();
-            while (unspilledBytes - segment.estimateBytes() > blockBytes) {
+            int residentBytes = segment.isLarge() ? 0 : segment.estimateBytes();
+            while (unspilledBytes - residentBytes > blockBytes) {
                 if (unspilled.getFirst().to() <= evictableEnd && storage.isCongested()) {
                     evictOldest();
                 } else {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** All rows of one feed with a result time in {@code [from, to)}. It is stable if no input is missing. */
 public final class Segment {
     private static final int OBJECT_OVERHEAD_BYTES = 96;
+    private static final int MAX_CACHED_BYTES = 4 << 20;
 
     private final long from;
     private final long to;
@@ -73,6 +74,11 @@ public final class Segment {
 
     public int estimateBytes() {
         return OBJECT_OVERHEAD_BYTES + payload.getByteCount();
+    }
+
+    /** Returns whether the segment exceeds what a step emits for several timestamps, so that no cache should retain it. */
+    boolean isLarge() {
+        return estimateBytes() > MAX_CACHED_BYTES;
     }
 
     public Batch decodeRows() {

@@ -75,7 +75,11 @@ final class FrameWriter {
     /** Writes one record with as much of {@code message} as a frame holds. */
     void writeNextPart(long sessionId, WireReader message) {
         int partLength = Math.min(message.remaining(), maxBodyBytes);
-        beginRecord(partLength < message.remaining() ? RecordType.CHUNK : RecordType.MESSAGE, sessionId, partLength);
+        boolean isLast = partLength == message.remaining();
+        beginRecord(isLast ? RecordType.MESSAGE : RecordType.CHUNK, sessionId, partLength);
+        if (!isLast) {
+            body.writeVarLong(message.remaining());
+        }
         body.writeChunks(message.readSharedBytes(partLength));
     }
 

@@ -434,7 +434,9 @@ final class Link {
                 }
             }
             case CHUNK -> {
-                if (session != null) {
+                int remainingBytes = reader.readVarInt();
+                if (session != null
+                        && (partialMessagesBySession.containsKey(sessionId) || session.admitMessage(remainingBytes))) {
                     appendPart(session, reader);
                 } else {
                     reader.readSlice(reader.readVarLong());
@@ -454,6 +456,7 @@ final class Link {
     private WireReader completeMessage(MultiplexedSession session, WireReader reader) {
         WireWriter message = appendPart(session, reader);
         removePartialMessage(session.getId());
+        session.releaseMessage();
         return new WireReader(message.toChunks());
     }
 

@@ -6,6 +6,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.security.Principal;
+import org.australis.transport.SubscriberMemory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,9 @@ import org.slf4j.LoggerFactory;
 /** One end of a session. It is open while it is attached to a link, and it contains its handler's exceptions. */
 final class MultiplexedSession implements Session {
     private static final Logger LOGGER = LoggerFactory.getLogger(MultiplexedSession.class);
+
+    /** The encoded rows, the decoded ones and their sorted copy. */
+    private static final int MESSAGE_COPY_COUNT = 3;
 
     private final SessionMessenger messenger;
     private final String peerName;
@@ -22,6 +26,8 @@ final class MultiplexedSession implements Session {
     private @Nullable Link link;
     private PeerClock peerClock = new PeerClock();
     private Principal principal = Principal.ANONYMOUS;
+    private @Nullable SubscriberMemory memory;
+    private long reservedBytes;
     private long sessionId;
     private boolean closed;
 
@@ -46,6 +52,11 @@ final class MultiplexedSession implements Session {
     @Override
     public boolean isOpen() {
         return link != null;
+    }
+
+    @Override
+    public void limitMessageMemory(SubscriberMemory newMemory) {
+        memory = newMemory;
     }
 
     @Override
@@ -107,6 +118,7 @@ final class MultiplexedSession implements Session {
     @Override
     public void close() {
         closed = true;
+        releaseMessage();
         if (link != null) {
             link.closeSession(sessionId);
             link = null;
@@ -147,6 +159,27 @@ final class MultiplexedSession implements Session {
         invoke(target -> target.onOpen(this));
     }
 
+    /** Returns whether a message of several frames may begin. If so, {@link #releaseMessage} or the end of the session follows. */
+    boolean admitMessage(int byteCount) {
+        if (memory == null) {
+            return true;
+        }
+        if (!memory.hasCapacityFor(byteCount)) {
+            closeCurrentSession();
+            return false;
+        }
+        reservedBytes = (long) MESSAGE_COPY_COUNT * byteCount;
+        memory.addHeldBytes(reservedBytes);
+        return true;
+    }
+
+    void releaseMessage() {
+        if (memory != null) {
+            memory.addHeldBytes(-reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+
     void notifyMessage(WireReader message) {
         // Unlike the other callbacks, this one is frequent enough that a lambda's allocation matters.
         if (!closed && handler != null) {
@@ -167,6 +200,7 @@ final class MultiplexedSession implements Session {
     }
 
     void notifyClose() {
+        releaseMessage();
         link = null;
         if (dialer != null && !closed) {
             dialer.scheduleReopen(this);
@@ -188,6 +222,10 @@ final class MultiplexedSession implements Session {
     private void reset(Throwable cause) {
         LOGGER.warn("Resetting the {} session with {} after its handler failed", service, peerName, cause);
         messenger.reportFailure(cause);
+        closeCurrentSession();
+    }
+
+    private void closeCurrentSession() {
         if (link != null) {
             link.closeSession(sessionId);
             notifyClose();

@@ -3,6 +3,7 @@ package org.australis.transport.session;
 import java.util.function.Consumer;
 import org.australis.core.wire.WireWriter;
 import org.australis.protocol.security.Principal;
+import org.australis.transport.SubscriberMemory;
 
 /**
  * An ordered, reliable message channel to one peer. Between {@code onOpen} and {@code onClose}, the peer receives a
@@ -22,6 +23,9 @@ public interface Session {
     Principal getPrincipal();
 
     boolean isOpen();
+
+    /** Counts incomplete messages in {@code memory}. A message for which it has no capacity resets the session. */
+    void limitMessageMemory(SubscriberMemory memory);
 
     /**
      * Encodes a message at once and queues it. All messages that are queued for one peer in one turn of the event loop
