@@ -18,12 +18,17 @@ public final class Directories {
         List<Path> missingDirectories = Stream.iterate(
                         directory.toAbsolutePath(), path -> path != null && !Files.isDirectory(path), Path::getParent)
                 .toList();
-        if (!missingDirectories.isEmpty()) {
-            Files.createDirectories(
-                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        }
+        createUnsynced(directory);
         for (Path path : missingDirectories) {
             DiskSyncer.syncDirectory(DiskSyncer.getParent(path));
+        }
+    }
+
+    /** Like {@link #createPrivate}, for an event loop, which must not wait for a sync. */
+    static void createUnsynced(Path directory) throws IOException {
+        if (!Files.isDirectory(directory)) {
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         }
     }
 

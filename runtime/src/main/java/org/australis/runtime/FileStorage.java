@@ -1,5 +1,6 @@
 package org.australis.runtime;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -39,7 +40,7 @@ final class FileStorage implements Storage, AutoCloseable {
         OpenFile file = filesByPath.get(absolutePath);
         if (file == null) {
             try {
-                Directories.createPrivate(DiskSyncer.getParent(absolutePath));
+                Directories.createUnsynced(DiskSyncer.getParent(absolutePath));
                 file = new OpenFile(absolutePath, thread.executor(), syncer, this::release);
             } catch (IOException exception) {
                 throw new UncheckedIOException("cannot open " + absolutePath, exception);
@@ -95,7 +96,7 @@ final class FileStorage implements Storage, AutoCloseable {
         Path sourcePath = resolve(source);
         Path targetPath = resolve(target);
         try {
-            Directories.createPrivate(DiskSyncer.getParent(targetPath));
+            Directories.createUnsynced(DiskSyncer.getParent(targetPath));
             Files.move(sourcePath, targetPath, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot rename " + sourcePath + " to " + targetPath, exception);
