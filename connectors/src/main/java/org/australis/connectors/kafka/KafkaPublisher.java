@@ -4,7 +4,11 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -14,6 +18,7 @@ import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes a query's output exactly once: each transaction has some records, and the state from which to resume after them. */
 public final class KafkaPublisher {
@@ -29,6 +34,9 @@ public final class KafkaPublisher {
     private final Consumer<String> messages;
     private final StateTopic stateTopic;
     private boolean hasConnected;
+    /** When the open transaction began, or null. */
+    private @Nullable Long transactionNanos;
+
     private long committedRecordCount;
 
     public KafkaPublisher(AustralisClient client, KafkaOutput output, Consumer<String> messages) {
@@ -49,11 +57,12 @@ public final class KafkaPublisher {
                 messages.accept("the output has ended; published " + committedRecordCount + " records");
                 return;
             } catch (KafkaException exception) {
-                if (!hasConnected || !isTransient(exception)) {
+                if (!hasConnected || !(isTransient(exception) || isTransactionExpired())) {
                     throw exception;
                 }
                 messages.accept("Kafka: " + exception.getMessage() + "; retrying");
             } finally {
+                transactionNanos = null;
                 producer.close(Duration.ZERO);
             }
             Thread.sleep(RETRY_DELAY);
@@ -102,6 +111,7 @@ public final class KafkaPublisher {
     @SuppressWarnings("FutureReturnValueIgnored") // commitTransaction throws if any send has failed.
     private void commitRecords(
             KafkaProducer<byte[], byte[]> producer, List<EventEncoder.Message> records, EventEncoder.StateEntry state) {
+        transactionNanos = System.nanoTime();
         producer.beginTransaction();
         for (EventEncoder.Message message : records) {
             producer.send(new ProducerRecord<>(
@@ -109,7 +119,29 @@ public final class KafkaPublisher {
         }
         producer.send(stateTopic.createRecord(state));
         producer.commitTransaction();
+        transactionNanos = null;
         committedRecordCount += records.size();
+    }
+
+    /**
+     * Returns whether Kafka has aborted the open transaction at its timeout, and no other publisher has taken over. The
+     * producer's error does not tell, since both raise its epoch.
+     */
+    private boolean isTransactionExpired() throws InterruptedException {
+        if (transactionNanos == null) {
+            return false;
+        }
+        long ageMillis = (System.nanoTime() - transactionNanos) / Timestamps.MILLISECOND;
+        try (Admin admin = output.settings().createAdmin()) {
+            TransactionDescription transaction = admin.describeTransactions(List.of(output.transactionalId()))
+                    .description(output.transactionalId())
+                    .get();
+            return ageMillis >= transaction.transactionTimeoutMs()
+                    && (transaction.state() == TransactionState.PREPARE_ABORT
+                            || transaction.state() == TransactionState.COMPLETE_ABORT);
+        } catch (ExecutionException exception) {
+            return isTransient(exception);
+        }
     }
 
     /** Being fenced is not transient: two publishers that retried would fence each other forever. */

@@ -1,0 +1,117 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerInterceptor;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code publish} whose first transaction is suspended until Kafka has aborted it at its timeout. */
+@Timeout(120)
+class PublishTimeoutTest extends SingleNodeFixture {
+    private static final AtomicReference<Callable<?>> SUSPENSION = new AtomicReference<>();
+    private static KafkaBroker broker;
+
+    /** Runs {@link #SUSPENSION} once, before the last record of a transaction. The state topic's consumer loads it too. */
+    public static final class SuspendingInterceptor
+            implements ProducerInterceptor<byte[], byte[]>, ConsumerInterceptor<byte[], byte[]> {
+        @Override
+        public ConsumerRecords<byte[], byte[]> onConsume(ConsumerRecords<byte[], byte[]> records) {
+            return records;
+        }
+
+        @Override
+        public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+        @Override
+        public ProducerRecord<byte[], byte[]> onSend(ProducerRecord<byte[], byte[]> record) {
+            Callable<?> suspension = record.topic().endsWith("-state") ? SUSPENSION.getAndSet(null) : null;
+            if (suspension != null) {
+                assertThatCode(suspension::call).doesNotThrowAnyException();
+            }
+            return record;
+        }
+
+        @Override
+        public void onAcknowledgement(RecordMetadata metadata, Exception exception) {}
+
+        @Override
+        public void configure(Map<String, ?> settings) {}
+
+        @Override
+        public void close() {}
+    }
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new KafkaBroker(directory.resolve("kafka"));
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        broker.close();
+    }
+
+    @Test
+    void anExpiredTransactionIsRepeated() throws Exception {
+        SUSPENSION.set(() -> waitForAbort("expired"));
+        assertThat(publishRow("expired").assertSuccess().errors()).contains("retrying", "published 1 records");
+    }
+
+    @Test
+    void aPublisherThatWasReplacedMeanwhileExits() throws Exception {
+        SUSPENSION.set(() -> {
+            TransactionState state = waitForAbort("replaced");
+            try (KafkaProducer<String, String> successor =
+                    broker.createProducer(Map.of("transactional.id", "replaced"))) {
+                successor.initTransactions();
+            }
+            return state;
+        });
+        publishRow("replaced").assertFailure("publishing from", "error: Kafka: ");
+    }
+
+    private static CommandResult publishRow(String name) throws Exception {
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        runCommand("ingest", name, writeFile("1,1,10"), "--close").assertSuccess();
+        Path configFile = Files.writeString(
+                directory.resolve(name + ".properties"),
+                Files.readString(broker.getConfigFile()) + "transaction.timeout.ms=3000\ninterceptor.classes="
+                        + SuspendingInterceptor.class.getName() + "\n");
+        return runCommand(
+                "publish", name + "_rows", "--topic", name, "--transactional-id", name, "--kafka-config", configFile);
+    }
+
+    private static TransactionState waitForAbort(String transactionalId) throws Exception {
+        try (Admin admin = broker.createAdmin()) {
+            TransactionState state;
+            do {
+                Thread.sleep(100);
+                state = admin.describeTransactions(List.of(transactionalId))
+                        .description(transactionalId)
+                        .get()
+                        .state();
+            } while (state != TransactionState.COMPLETE_ABORT);
+            return state;
+        }
+    }
+}
