@@ -3,6 +3,7 @@ package org.australis.cli;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -227,6 +228,9 @@ final class IngestCommand implements Callable<Integer> {
         }
         if (listen.address != null) {
             return IngestOptions.Mode.UNREPEATABLE;
+        }
+        if (follow && !paths.contains(InputFiles.STANDARD_INPUT) && Files.isRegularFile(paths.getFirst())) {
+            return IngestOptions.Mode.FOLLOWED_FILE;
         }
         return follow || paths.contains(InputFiles.STANDARD_INPUT)
                 ? IngestOptions.Mode.REPEATABLE

@@ -106,6 +106,7 @@ final class PartitionChannel implements MemberConnection.Listener {
 
     /** Runs the timeouts. Call it twice per heartbeat interval. */
     void poll() {
+        holeMonitor.reportDueHoles(endpoint.monotonicNanos());
         if (endpoint.monotonicNanos() >= resendNanos) {
             deferredSegments.forEach(this::enqueue);
             deferredSegments.clear();
@@ -203,9 +204,8 @@ final class PartitionChannel implements MemberConnection.Listener {
     }
 
     private void finishSegment(PendingSegment segment, MemberMessage.Receipt receipt) {
-        Hole hole = receipt.details().hole();
-        if (hole != null && !unfinishedIds.isEmpty() && unfinishedIds.getFirst() == segment.id) {
-            holeMonitor.recordHole(hole, endpoint.monotonicNanos());
+        if (!unfinishedIds.isEmpty() && unfinishedIds.getFirst() == segment.id) {
+            holeMonitor.recordReceipt(segment.streams, receipt.details().hole(), endpoint.monotonicNanos());
         }
         if (receipt.refusal() != null && receipt.refusal().code() != AustralisException.Code.TRIMMED) {
             segment.applyRefusal(receipt.refusal(), endpoint.scheduler());

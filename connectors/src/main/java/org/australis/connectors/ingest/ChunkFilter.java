@@ -8,6 +8,6 @@ import org.australis.connectors.input.RowChunk;
 public interface ChunkFilter {
     RowChunk filterChunk(RowChunk chunk);
 
-    /** Stores rejections that depend on the clock, so that a later run of the same input repeats them. */
+    /** Stores rejections that depend on the clock or on an earlier run, so that a later run of the same input repeats them. */
     default void storeClockRejections(List<Rejection> rejections) {}
 }

@@ -25,7 +25,7 @@ final class ClockSkewFilter implements ChunkFilter {
     private static final String REJECTION_LIST = "rejections.v1";
 
     private static final String REPEATED_CAUSE =
-            "an earlier run has rejected the record as late for --max-lag or as ahead of the clock";
+            "an earlier run has rejected the record as late or as ahead of the clock";
 
     private final ClockSkew skew;
     private final String timeColumn;

@@ -2,9 +2,11 @@ package org.australis.connectors.ingest;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.australis.client.AustralisClient;
 import org.australis.client.Source;
 import org.australis.client.SourceOptions;
@@ -19,6 +21,7 @@ import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
+import org.australis.protocol.source.Hole;
 import org.australis.runtime.Directories;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +79,21 @@ public final class Ingest {
 
     /** Returns when the feed has ended and every row is acknowledged. */
     public void sendFeed(RowFeed.Factory feeds, RejectionLog rejections) throws InterruptedException {
+        Set<Hole> knownHoles = new HashSet<>();
+        while (!trySendFeed(
+                feeds,
+                rejections,
+                hole -> options.mode() == IngestOptions.Mode.FOLLOWED_FILE && knownHoles.add(hole))) {
+            messages.accept("reading the file again, since it has rows that the cluster lacks");
+        }
+    }
+
+    /** Returns false if the input must be read again. The next call then recovers this one's spool, as after a crash. */
+    private boolean trySendFeed(RowFeed.Factory feeds, RejectionLog rejections, Predicate<Hole> needsRepetition)
+            throws InterruptedException {
         InputLayout layout = createLayout();
         List<StreamDescription> streams = target.selectStreams(options.streams());
-        StreamAssigner assigner = target.createAssigner(streams);
+        StreamAssigner assigner = target.createAssigner(streams, options);
         Path root = options.spoolRoot();
         String table = target.getTable().name();
         RunDirectory directory = options.writesSpool() ? RunDirectory.selectNew(root, table) : null;
@@ -109,7 +124,11 @@ public final class Ingest {
             try {
                 intake.addStreams(streams);
                 try (RowFeed feed = feeds.openFeed(target.getTable(), layout, assigner, intake)) {
-                    pump.sendInput(feed, rejections);
+                    if (!pump.sendInput(feed, rejections, needsRepetition)) {
+                        source.sync();
+                        target.refreshStatuses();
+                        return false;
+                    }
                 }
                 messages.accept("acknowledged " + progress.getAcknowledgedRowCount() + " rows; "
                         + (options.finalBoundary() == Timestamps.END ? "closed " : "advanced ") + pump.getStreamCount()
@@ -134,6 +153,7 @@ public final class Ingest {
                 directory.deleteFiles();
             }
             progress.requireAllCompared();
+            return true;
         }
     }
 

@@ -35,6 +35,8 @@ public record IngestOptions(
         FILES,
         /** Rows are sent before it ends. After a crash or an error, it is continued or repeated. */
         REPEATABLE,
+        /** Like REPEATABLE, and the run itself can read it again. */
+        FOLLOWED_FILE,
         /** Rows are sent before it ends, and the spool has their only copy. */
         UNREPEATABLE,
         /** Rows are sent before it ends, and the feed resumes after its acknowledged rows. */
@@ -43,6 +45,10 @@ public record IngestOptions(
 
     boolean writesSpool() {
         return usesSpool && isUnbounded();
+    }
+
+    boolean isPipeOrFollowedFile() {
+        return mode == Mode.REPEATABLE || mode == Mode.FOLLOWED_FILE;
     }
 
     boolean isUnbounded() {

@@ -1,8 +1,10 @@
 package org.australis.connectors.ingest;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -27,6 +29,7 @@ final class IngestProgress implements AutoCloseable {
     /** Messages from the client's loop, which must not wait for standard error. */
     private final List<String> queuedMessages = new ArrayList<>();
 
+    private final Queue<Hole> newHoles = new ArrayDeque<>();
     private final Set<String> reportedMessages = new HashSet<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("ingest-progress").factory());
@@ -113,7 +116,13 @@ final class IngestProgress implements AutoCloseable {
                 + " Ingest input that covers it with --resume. Only if its rows are gone, abandon it with ALTER STREAM ... PAUSE and RESUME";
         if (reportedMessages.add(message)) {
             queuedMessages.add(message);
+            newHoles.add(hole);
         }
+    }
+
+    /** Returns a reported hole that this method has not returned yet, or null. */
+    synchronized @Nullable Hole pollHole() {
+        return newHoles.poll();
     }
 
     /** Writes the messages that {@link #reportHole} has queued. */

@@ -3,11 +3,11 @@ package org.australis.connectors.ingest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
@@ -31,18 +31,17 @@ final class IngestTarget {
     private final Consumer<String> messages;
     private final TableDescription description;
     private final long nodeClockOffset;
-    private final Map<Object, StreamDescription> streamsByValue = new LinkedHashMap<>();
+    private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new HashMap<>();
+    /** Each stream that was created before this time is known. */
+    private long descriptionNanos = System.nanoTime();
 
     IngestTarget(AustralisClient client, String table, Consumer<String> messages) throws InterruptedException {
         this.client = client;
         this.messages = messages;
         description = retryCall(() -> client.describeTable(table));
         nodeClockOffset = description.clockTime() - System.nanoTime();
-        description
-                .streams()
-                .forEach(stream ->
-                        streamsByValue.put(StreamAssigner.convertStreamName(getTable(), stream.name()), stream));
+        addStreams(description);
     }
 
     TableDefinition getTable() {
@@ -63,7 +62,7 @@ final class IngestTarget {
 
     /** Returns the stream that has {@code value} in the stream column. */
     StreamDescription getStream(@Nullable Object value) {
-        StreamDescription stream = streamsByValue.get(value);
+        StreamDescription stream = value == null ? null : findStream(value, System.nanoTime(), true);
         if (stream == null) {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND, "stream '" + value + "' " + describeUnknownStream());
@@ -72,7 +71,7 @@ final class IngestTarget {
     }
 
     List<String> listStreamNames() {
-        return description.streams().stream().map(StreamDescription::name).toList();
+        return streamsByValue.values().stream().map(StreamDescription::name).toList();
     }
 
     /** Returns a modifiable map from stream name to the stream's part of {@code rows}. The table has a stream column. */
@@ -114,14 +113,23 @@ final class IngestTarget {
         return streams;
     }
 
-    /** Returns an assigner that accepts the rows of {@code selectedStreams}, or of any stream if that is empty. */
-    StreamAssigner createAssigner(List<StreamDescription> selectedStreams) {
+    /**
+     * Returns an assigner that accepts the rows of {@code selectedStreams}, or of any stream if that is empty, and those of
+     * later streams that {@code options} select.
+     */
+    StreamAssigner createAssigner(List<StreamDescription> selectedStreams, IngestOptions options) {
         List<StreamDescription> streams = selectedStreams.isEmpty() ? description.streams() : selectedStreams;
         return new StreamAssigner(
                 getTable(),
                 streams,
                 streams.size() == 1 ? streams.getFirst() : null,
-                streams.size() == streamsByValue.size() ? describeUnknownStream() : "is not listed in --stream");
+                streams.size() == streamsByValue.size() ? describeUnknownStream() : "is not listed in --stream",
+                (value, readNanos) -> {
+                    // A socket that waited through an outage would lose its other rows.
+                    StreamDescription stream =
+                            findStream(value, readNanos, options.mode() != IngestOptions.Mode.UNREPEATABLE);
+                    return stream != null && options.streams().matchesStream(stream) ? stream : null;
+                });
     }
 
     /** Returns the status of a stream from before this ingest first sent to it. */
@@ -149,6 +157,38 @@ final class IngestTarget {
 
     Source openSource(SourceOptions options) throws InterruptedException {
         return retryCall(() -> client.openSource(getTable().name(), options));
+    }
+
+    private @Nullable StreamDescription findStream(Object value, long readNanos, boolean retries) {
+        if (!streamsByValue.containsKey(value)) {
+            refreshStreams(readNanos, retries);
+        }
+        return streamsByValue.get(value);
+    }
+
+    private synchronized void refreshStreams(long readNanos, boolean retries) {
+        if (descriptionNanos - readNanos >= 0) {
+            return;
+        }
+        descriptionNanos = System.nanoTime();
+        Supplier<TableDescription> call = () -> client.describeTable(getTable().name());
+        try {
+            addStreams(retries ? retryCall(call) : call.get());
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new AustralisException(
+                    AustralisException.Code.UNAVAILABLE, "interrupted while listing the streams", exception);
+        } catch (AustralisException exception) {
+            if (exception.code() != AustralisException.Code.UNAVAILABLE) {
+                throw exception;
+            }
+        }
+    }
+
+    private void addStreams(TableDescription table) {
+        table.streams()
+                .forEach(stream ->
+                        streamsByValue.put(StreamAssigner.convertStreamName(getTable(), stream.name()), stream));
     }
 
     private Map<String, StreamStatus> fetchStatuses() {

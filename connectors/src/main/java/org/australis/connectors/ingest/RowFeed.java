@@ -6,6 +6,8 @@ import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** Rows that are ready to be sorted, and the boundary that they have reached. One thread may call it. */
 public interface RowFeed extends AutoCloseable {
@@ -22,6 +24,16 @@ public interface RowFeed extends AutoCloseable {
     long getBoundary();
 
     boolean hasEnded();
+
+    /** Returns the time from which the feed has every row, or END if only its rows and markers tell. */
+    default long getInputStart() {
+        return Timestamps.END;
+    }
+
+    /** Returns why the feed may lack rows between those of an earlier run and its own, or null. */
+    default @Nullable String describeMissingInput() {
+        return null;
+    }
 
     /** Tells the feed that the cluster has acknowledged all of its rows before {@code boundary}. */
     default void recordAcknowledgement(long boundary) {}

@@ -13,7 +13,6 @@ import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.RowSorter;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
-import org.australis.core.schema.TableDefinition;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
@@ -85,7 +84,7 @@ final class RowIntake implements ChunkFilter {
             firstRowTime = rows.times()[0];
             storeInputState(RunDirectory.Failure.NONE);
         }
-        if (!isSocket() && !(skipsBadRows && options.mode() == IngestOptions.Mode.REPEATABLE)) {
+        if (!isSocket() && !(skipsBadRows && options.isPipeOrFollowedFile())) {
             return chunk;
         }
         try {
@@ -95,12 +94,7 @@ final class RowIntake implements ChunkFilter {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
         }
-        TableDefinition table = target.getTable();
-        return continuesInput()
-                ? chunk.rejectRows(
-                        table.schema().getField(table.timeColumn()).name(),
-                        row -> describeLateRow(getCursor(rows, row).resumePoint, rows.times()[row]))
-                : chunk;
+        return continuesInput() ? rejectLateRows(chunk) : chunk;
     }
 
     @Override
@@ -133,7 +127,7 @@ final class RowIntake implements ChunkFilter {
         if (unrecoveredCursors.isEmpty() || boundary < recovery.findHeldStart()) {
             return;
         }
-        if (options.mode() == IngestOptions.Mode.FILES || options.mode() == IngestOptions.Mode.REPEATABLE) {
+        if (options.mode() == IngestOptions.Mode.FILES || options.isPipeOrFollowedFile()) {
             recovery.rejectCorrectedRows(firstRowTime);
         }
         unrecoveredCursors.forEach(this::takeHeldRows);
@@ -174,6 +168,25 @@ final class RowIntake implements ChunkFilter {
         if (directory != null && firstRowTime != Timestamps.END) {
             directory.storeInputState(new RunDirectory.InputState(firstRowTime, failure));
         }
+    }
+
+    /** The rejections are stored, since a repetition of this input would not count as continued. */
+    private RowChunk rejectLateRows(RowChunk chunk) {
+        String timeColumn = target.getTable()
+                .schema()
+                .getField(target.getTable().timeColumn())
+                .name();
+        List<Rejection> rejections = new ArrayList<>();
+        RowChunk result = chunk.rejectRows(timeColumn, row -> {
+            String cause = describeLateRow(
+                    getCursor(chunk.getRows(), row).resumePoint, chunk.getRows().times()[row]);
+            if (cause != null) {
+                rejections.add(chunk.createRejection(row, timeColumn, cause));
+            }
+            return cause;
+        });
+        storeClockRejections(rejections);
+        return result;
     }
 
     /**

@@ -4,12 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.australis.client.Source;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RejectionLog;
 import org.australis.connectors.input.RowSorter;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.australis.protocol.source.Hole;
 
 /** Moves rows from a feed through a sorter to a source. It sets a boundary at most every 50 ms, unless it is behind. */
 final class StreamPump {
@@ -33,6 +36,7 @@ final class StreamPump {
     private long sentBoundary = Timestamps.BEGINNING;
     private long paceStartTime = Timestamps.BEGINNING;
     private long paceStartNanos;
+    private int verifiedStreamCount;
     private long storeDeadlineNanos = System.nanoTime();
 
     StreamPump(
@@ -60,8 +64,12 @@ final class StreamPump {
         return cutter.listCursors().size();
     }
 
-    /** Sends the whole input, and returns once all rows are acknowledged. */
-    void sendInput(RowFeed feed, RejectionLog rejections) throws InterruptedException {
+    /**
+     * Sends the whole input, and returns true once all rows are acknowledged. Returns false as soon as the cluster reports
+     * a hole that the input covers and that {@code needsRepetition} accepts.
+     */
+    boolean sendInput(RowFeed feed, RejectionLog rejections, Predicate<Hole> needsRepetition)
+            throws InterruptedException {
         long sendDeadlineNanos = System.nanoTime();
         long heldBytesAfterSend = 0;
         while (!feed.hasEnded() || sentBoundary < findCompleteTime(feed)) {
@@ -73,6 +81,10 @@ final class StreamPump {
                 sendRowsBefore(Math.min(completeTime, pacedTime));
                 heldBytesAfterSend = sorter.getHeldBytes();
                 recordAcknowledgements(feed);
+                Hole hole = progress.pollHole();
+                if (hole != null && hole.span().to() > cutter.getInputStart() && needsRepetition.test(hole)) {
+                    return false;
+                }
             } else if (feed.hasEnded() || completeTime > pacedTime) {
                 TimeUnit.NANOSECONDS.sleep(timeoutNanos);
             } else {
@@ -81,6 +93,7 @@ final class StreamPump {
         }
         if (getStreamCount() == 0 && options.isUnbounded()) {
             intake.addStreams(target.selectStreams(recovery.lockLatestStreams()));
+            requireContiguousInput(feed);
             // No segment has been cut, so the recovered rows may precede the boundary.
             sentBoundary = Timestamps.BEGINNING;
             sendRowsBefore(findCompleteTime(feed));
@@ -90,10 +103,13 @@ final class StreamPump {
         }
         progress.waitForAcknowledgements();
         acknowledged.storeBoundary();
-        feed.recordAcknowledgement(acknowledged.getStoredBoundary());
-        feed.finishInput();
+        if (mayStorePosition(feed)) {
+            feed.recordAcknowledgement(acknowledged.getStoredBoundary());
+            feed.finishInput();
+        }
         recovery.reportMissingSpans(cutter.listCursors());
         recovery.deleteFinishedSpools(source, Timestamps.END);
+        return true;
     }
 
     /** The valid rows that were read together with a fatal one are spooled too, since the producer may not repeat them. */
@@ -104,6 +120,33 @@ final class StreamPump {
             intake.addRows(rows);
         }
         rejections.forEach(log::addRejection);
+        cutter.recordInputStart(feed.getInputStart());
+        requireContiguousInput(feed);
+    }
+
+    /** The gap before the input would be declared empty. With {@code --resume}, the user has accepted that. */
+    private void requireContiguousInput(RowFeed feed) {
+        String cause = options.skipsCommittedSpans() || verifiedStreamCount == getStreamCount()
+                ? null
+                : feed.describeMissingInput();
+        if (cause == null) {
+            return;
+        }
+        verifiedStreamCount = getStreamCount();
+        for (StreamCursor cursor : cutter.listCursors()) {
+            if (!cursor.resumePoint.abandonedSpans().contains(Timestamps.BEGINNING, cursor.resumePoint.boundary())) {
+                throw new AustralisException(
+                        AustralisException.Code.NOT_FOUND,
+                        cause + ", so rows of stream '" + cursor.stream.name()
+                                + "' from " + Timestamps.format(cursor.resumePoint.boundary())
+                                + " on may be lost. If they exist elsewhere, ingest them first. --resume continues without them");
+            }
+        }
+    }
+
+    /** Until a stream has passed {@link #requireContiguousInput}, a stored position would hide the missing input from the next run. */
+    private boolean mayStorePosition(RowFeed feed) {
+        return getStreamCount() > 0 || feed.describeMissingInput() == null;
     }
 
     /** A feed releases only input whose boundary is stored.  */
@@ -113,7 +156,9 @@ final class StreamPump {
             acknowledged.storeBoundary();
             storeDeadlineNanos = System.nanoTime() + STORE_INTERVAL_NANOS;
         }
-        feed.recordAcknowledgement(acknowledged.getStoredBoundary());
+        if (mayStorePosition(feed)) {
+            feed.recordAcknowledgement(acknowledged.getStoredBoundary());
+        }
     }
 
     /** Once the feed has ended, this includes the skipped rows, and the recovered ones, which may lie after the input. */

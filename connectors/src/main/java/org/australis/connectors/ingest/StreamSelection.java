@@ -12,6 +12,11 @@ public record StreamSelection(List<String> names, List<String> sites, boolean in
         return names.isEmpty() && sites.isEmpty() && !includesAll;
     }
 
+    /** Returns whether the input may have rows of {@code stream}, apart from the streams that are listed by name. */
+    boolean matchesStream(StreamDescription stream) {
+        return isEmpty() || includesAll || sites.contains(stream.site());
+    }
+
     List<String> listNames(List<StreamDescription> tableStreams) {
         for (String site : sites) {
             if (tableStreams.stream().noneMatch(stream -> stream.site().equals(site))) {

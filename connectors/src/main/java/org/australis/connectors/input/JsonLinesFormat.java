@@ -44,10 +44,16 @@ final class JsonLinesFormat implements RecordFormat {
 
     /** @param firstRecord supplies the keys that {@code set} expressions can read besides the table's columns */
     JsonLinesFormat(TableDefinition table, InputLayout layout, String firstRecord) {
+        this(table, layout, firstRecord, List.of());
+    }
+
+    /** @param absentKeys further keys that the expressions can read */
+    JsonLinesFormat(TableDefinition table, InputLayout layout, String firstRecord, List<String> absentKeys) {
         List<String> referencedNames = FieldNames.listReferencedNames(table, layout);
         referencedNames.forEach(this::addParentPaths);
         List<String> keys = listKeys(firstRecord);
         removeOtherSpellings(keys, referencedNames);
+        keys.addAll(absentKeys);
         Map<String, String> fieldNames = new LinkedHashMap<>();
         Consumer<String> addField = name -> fieldNames.putIfAbsent(FieldNames.normalizeName(name), name);
         List<String> optionalNames = new ArrayList<>();

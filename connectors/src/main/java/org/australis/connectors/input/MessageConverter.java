@@ -1,9 +1,11 @@
 package org.australis.connectors.input;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.schema.TableDefinition;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ public final class MessageConverter {
     private final ConversionRules rules;
     private final MarkerConverter markers;
     private @Nullable RecordConverter converter;
+    private boolean isResumed;
 
     private MessageConverter(Input input, ConversionRules rules) {
         this.input = input;
@@ -31,8 +34,13 @@ public final class MessageConverter {
                 new Input(Rejection.KAFKA_PREFIX + topic + "-" + partition, topic, (_, _) -> {}), rules);
     }
 
+    /** Declares that an earlier run has converted the partition's first record, so the next one need not have every key. */
+    public void markResumed() {
+        isResumed = true;
+    }
+
     public boolean isMarker(byte[] value) {
-        return markers.isMarker(value, 0, value.length);
+        return markers.isMarker(value, findPrefixLength(value), value.length);
     }
 
     /** Returns the task that converts {@code values}, which are one marker, or have none. Any thread may run it. */
@@ -46,14 +54,45 @@ public final class MessageConverter {
                     .map(TextRecord::text)
                     .filter(rules.layout()::isRecord)
                     .findFirst()
-                    .map(text ->
-                            new RecordConverter(input, rules, new JsonLinesFormat(rules.table(), rules.layout(), text)))
+                    .map(this::createConverter)
                     .orElse(null);
         }
         RecordConverter current = converter;
         return () -> current == null
                 ? rejectBinaryValues(joinValues(values, offsets))
                 : current.convertLines(joinValues(values, offsets));
+    }
+
+    private RecordConverter createConverter(String firstRecord) {
+        List<String> absentKeys = new ArrayList<>();
+        if (isResumed && !isConvertible(firstRecord, absentKeys)) {
+            // The names include keywords and functions. Only the compiler can tell which of them are keys.
+            List<String> names = FieldNames.listReferencedNames(rules.table(), rules.layout()).stream()
+                    .distinct()
+                    .toList();
+            absentKeys.addAll(names);
+            for (String name : names) {
+                absentKeys.remove(name);
+                if (!isConvertible(firstRecord, absentKeys)) {
+                    absentKeys.add(name);
+                }
+            }
+        }
+        return compileConverter(firstRecord, absentKeys);
+    }
+
+    private boolean isConvertible(String firstRecord, List<String> absentKeys) {
+        try {
+            RecordConverter _ = compileConverter(firstRecord, absentKeys);
+            return true;
+        } catch (AustralisException _) {
+            return false;
+        }
+    }
+
+    private RecordConverter compileConverter(String firstRecord, List<String> absentKeys) {
+        return new RecordConverter(
+                input, rules, new JsonLinesFormat(rules.table(), rules.layout(), firstRecord, absentKeys));
     }
 
     /** A value that is not text does not supply the keys, so the values before the first JSON object have no converter. */

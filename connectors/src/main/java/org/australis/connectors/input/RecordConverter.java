@@ -63,6 +63,7 @@ final class RecordConverter {
     }
 
     RowChunk convertRecords(List<TextRecord> records) {
+        long readNanos = System.nanoTime();
         List<Rejection> rejections = new ArrayList<>();
         List<TextRecord> parsedRecords = new ArrayList<>(records.size());
         List<@Nullable String[]> fieldsByRecord = new ArrayList<>(records.size());
@@ -98,7 +99,7 @@ final class RecordConverter {
                 if (failure != null) {
                     throw failure;
                 }
-                appendRow(builder, fieldsByRecord.get(index), computed, index);
+                appendRow(builder, fieldsByRecord.get(index), computed, index, readNanos);
                 rowRecords.add(parsedRecords.get(index));
             } catch (AustralisException exception) {
                 rejections.add(createRejection(parsedRecords.get(index), exception));
@@ -122,7 +123,8 @@ final class RecordConverter {
         return fields;
     }
 
-    private void appendRow(BatchBuilder builder, @Nullable String[] fields, Batch computed, int computedRow) {
+    private void appendRow(
+            BatchBuilder builder, @Nullable String[] fields, Batch computed, int computedRow, long readNanos) {
         DataType[] types = sources.types;
         int[] expressionIndexes = sources.expressionIndexes;
         int[] fieldIndexes = sources.fieldIndexes;
@@ -146,7 +148,7 @@ final class RecordConverter {
         long time = 0;
         if (!table.reference() && values[table.timeColumn()] instanceof Instant instant) {
             time = Timestamps.fromInstant(instant);
-            sources.rules.streams().assignStream(values, time);
+            sources.rules.streams().assignStream(values, time, readNanos);
         }
         for (int column = 0; column < types.length; column++) {
             if (values[column] == null && !types[column].nullable()) {

@@ -1,10 +1,10 @@
 package org.australis.connectors.input;
 
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Column;
@@ -19,9 +19,17 @@ import org.jspecify.annotations.Nullable;
 /** Finds the stream of each row, checks the row against it, and fills in the stream and site columns. Thread-safe. */
 public final class StreamAssigner {
     private final TableDefinition table;
-    private final Map<Object, KnownStream> streamsByValue = new HashMap<>();
+    private final Map<Object, KnownStream> streamsByValue = new ConcurrentHashMap<>();
+    private final StreamFinder finder;
     private final @Nullable KnownStream defaultStream;
     private final @Nullable String unknownStreamCause;
+
+    /** Finds the streams that are created later. Any thread may call it. */
+    public interface StreamFinder {
+        /** Returns the stream with {@code value} if it is accepted and has existed at {@code readNanos}, or else null. */
+        @Nullable
+        StreamDescription findStream(Object value, long readNanos);
+    }
 
     private record KnownStream(
             String name, Object value, @Nullable Object site, long start) {}
@@ -35,7 +43,17 @@ public final class StreamAssigner {
             List<StreamDescription> streams,
             @Nullable StreamDescription defaultStream,
             @Nullable String unknownStreamCause) {
+        this(table, streams, defaultStream, unknownStreamCause, (_, _) -> null);
+    }
+
+    public StreamAssigner(
+            TableDefinition table,
+            List<StreamDescription> streams,
+            @Nullable StreamDescription defaultStream,
+            @Nullable String unknownStreamCause,
+            StreamFinder finder) {
         this.table = table;
+        this.finder = finder;
         this.defaultStream = defaultStream == null ? null : convertStream(defaultStream);
         this.unknownStreamCause = unknownStreamCause;
         streams.stream().map(this::convertStream).forEach(stream -> streamsByValue.put(stream.value(), stream));
@@ -51,10 +69,10 @@ public final class StreamAssigner {
         return convertText(table, table.streamColumn(), name, name);
     }
 
-    /** Completes the converted values of a row, or throws {@link ColumnException}. */
-    void assignStream(@Nullable Object[] values, long time) {
+    /** Completes the converted values of a row that was read by {@code readNanos}, or throws {@link ColumnException}. */
+    void assignStream(@Nullable Object[] values, long time, long readNanos) {
         Object value = table.streamColumn() < 0 ? null : values[table.streamColumn()];
-        KnownStream stream = value == null ? defaultStream : streamsByValue.get(value);
+        KnownStream stream = value == null ? defaultStream : findStream(value, readNanos);
         if (stream == null) {
             if (value == null && table.streamColumn() >= 0) {
                 throw new ColumnException(table.streamColumn(), "the row names no stream, and there is no default one");
@@ -99,11 +117,12 @@ public final class StreamAssigner {
                 .map(type -> new ColumnBuilder(type.physicalType(), rowCount))
                 .toArray(ColumnBuilder[]::new);
         @Nullable Object[] values = new Object[columns.length];
+        long readNanos = System.nanoTime();
         for (int row = 0; row < rowCount; row++) {
             for (int index = 0; index < indexes.length; index++) {
                 values[indexes[index]] = Values.readObject(columns[indexes[index]], row, types[index]);
             }
-            assignStream(values, times[row]);
+            assignStream(values, times[row], readNanos);
             for (int index = 0; index < indexes.length; index++) {
                 Values.appendConverted(builders[index], values[indexes[index]]);
             }
@@ -111,6 +130,12 @@ public final class StreamAssigner {
         for (int index = 0; index < indexes.length; index++) {
             columns[indexes[index]] = builders[index].build();
         }
+    }
+
+    private @Nullable KnownStream findStream(Object value, long readNanos) {
+        KnownStream stream = streamsByValue.get(value);
+        StreamDescription newStream = stream == null ? finder.findStream(value, readNanos) : null;
+        return newStream == null ? stream : streamsByValue.computeIfAbsent(value, _ -> convertStream(newStream));
     }
 
     private KnownStream convertStream(StreamDescription stream) {

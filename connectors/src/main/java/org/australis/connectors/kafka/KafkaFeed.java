@@ -1,5 +1,6 @@
 package org.australis.connectors.kafka;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -8,9 +9,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.australis.connectors.ingest.DisorderFilter;
@@ -19,6 +22,7 @@ import org.australis.connectors.input.MessageConverter;
 import org.australis.connectors.input.Rejection;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /** Merges the partitions of a topic. Its boundary is that of the slowest, and it commits offsets behind acknowledgements. */
 final class KafkaFeed implements RowFeed {
@@ -28,6 +32,8 @@ final class KafkaFeed implements RowFeed {
     private static final long MAX_LEADING_RECORD_COUNT = 100_000;
 
     private static final long CLOCK_INTERVAL_NANOS = 200 * Timestamps.MILLISECOND;
+    private static final long REQUEST_INTERVAL_NANOS = 25 * Timestamps.MILLISECOND;
+    private static final long REQUEST_POLL_NANOS = 5 * Timestamps.MILLISECOND;
     private static final long COMMIT_INTERVAL_NANOS = Timestamps.SECOND;
     private static final long TOPIC_CHECK_INTERVAL_NANOS = 5 * Timestamps.SECOND;
 
@@ -37,6 +43,16 @@ final class KafkaFeed implements RowFeed {
     private final TopicConsumer consumer;
     private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
     private final Deque<PartitionReader.PendingChunk> chunks = new ArrayDeque<>();
+    private final TopicProbe probe;
+    private final OutageTracker outages;
+    /** The boundary of the partitions that are assigned. */
+    private long assignedBoundary = Timestamps.BEGINNING;
+    /** The value that {@link #assignedBoundary} had before {@link #partitionCountRequest} was sent. */
+    private long requestedBoundary = Timestamps.BEGINNING;
+
+    private @Nullable KafkaFuture<Integer> partitionCountRequest;
+    private long requestNanos = System.nanoTime();
+    private long inputStart = Timestamps.END;
     private long boundary = Timestamps.BEGINNING;
     private long acknowledgedBoundary = Timestamps.BEGINNING;
     private long boundaryAtTopicCheck = Timestamps.BEGINNING;
@@ -50,15 +66,21 @@ final class KafkaFeed implements RowFeed {
         this.converters = converters;
         this.filters = filters;
         consumer = new TopicConsumer(input);
+        probe = new TopicProbe(input);
+        outages = new OutageTracker(
+                Objects.requireNonNullElse(input.boundaries().maxLag(), Duration.ZERO)
+                        .toNanos(),
+                System.nanoTime());
     }
 
     @Override
-    public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) {
+    public Batch pollRows(long timeoutNanos, Consumer<Rejection> rejections) throws InterruptedException {
         if (readers.isEmpty()) {
-            addNewPartitions();
+            addNewPartitions(consumer.fetchPartitionCount());
             topicCheckNanos = System.nanoTime();
         } else if (chunks.size() < MAX_PENDING_CHUNK_COUNT) {
-            fetchRecords(chunks.isEmpty() ? timeoutNanos : 0);
+            long waitNanos = assignedBoundary > boundary ? Math.min(timeoutNanos, REQUEST_POLL_NANOS) : timeoutNanos;
+            fetchRecords(chunks.isEmpty() ? waitNanos : 0);
         }
         Batch rows = chunks.isEmpty() ? Batch.EMPTY : chunks.removeFirst().takeRows(rejections);
         boolean hasEnded = hasEnded();
@@ -66,8 +88,26 @@ final class KafkaFeed implements RowFeed {
                 .filter(reader -> hasEnded || !reader.hasEnded())
                 .mapToLong(reader -> reader.cursor.getBoundary())
                 .min()
-                .ifPresent(slowest -> boundary = Math.max(boundary, slowest));
+                .ifPresent(slowest -> assignedBoundary = Math.max(boundary, slowest));
+        if (input.exitsAtEnd()) {
+            boundary = assignedBoundary;
+        } else {
+            confirmBoundary();
+        }
         return rows;
+    }
+
+    @Override
+    public long getInputStart() {
+        return inputStart;
+    }
+
+    @Override
+    public @Nullable String describeMissingInput() {
+        return consumer.getUnverifiedOffsets().isEmpty()
+                ? null
+                : "Kafka no longer has the records before " + consumer.getUnverifiedOffsets() + ", and group '"
+                        + input.group() + "' is new or its offsets have expired";
     }
 
     @Override
@@ -97,11 +137,46 @@ final class KafkaFeed implements RowFeed {
 
     @Override
     public void close() {
+        probe.close();
         consumer.close();
     }
 
-    private void addNewPartitions() {
-        Map<TopicPartition, PartitionCheckpoint> checkpoints = consumer.assignNewPartitions();
+    /** A boundary holds for the topic only if no partition has been added by the time that the others reached it. */
+    private void confirmBoundary() throws InterruptedException {
+        if (partitionCountRequest != null && partitionCountRequest.isDone()) {
+            int partitionCount = TopicProbe.waitForResult(partitionCountRequest).orElse(0);
+            partitionCountRequest = null;
+            if (partitionCount == readers.size()) {
+                boundary = requestedBoundary;
+            } else {
+                tryAddNewPartitions(() -> partitionCount);
+            }
+        } else if (partitionCountRequest == null
+                && assignedBoundary > boundary
+                && System.nanoTime() - requestNanos >= REQUEST_INTERVAL_NANOS) {
+            requestNanos = System.nanoTime();
+            requestedBoundary = assignedBoundary;
+            partitionCountRequest = probe.requestPartitionCount();
+        }
+    }
+
+    private void tryAddNewPartitions(IntSupplier partitionCount) {
+        try {
+            addNewPartitions(partitionCount.getAsInt());
+        } catch (TimeoutException exception) {
+            input.messages().accept("cannot list the partitions: " + exception.getMessage() + "; retrying");
+        }
+    }
+
+    private void addNewPartitions(int partitionCount) {
+        Map<TopicPartition, PartitionCheckpoint> checkpoints = consumer.assignNewPartitions(partitionCount);
+        if (checkpoints.isEmpty()) {
+            return;
+        }
+        requestedBoundary = boundary;
+        if (readers.isEmpty()) {
+            inputStart = PartitionCheckpoint.findInputStart(checkpoints.values());
+        }
         Map<TopicPartition, Long> endOffsets = input.exitsAtEnd() ? consumer.fetchEndOffsets() : Map.of();
         checkpoints.forEach((partition, start) -> {
             PartitionCursor cursor = new PartitionCursor(filters.get(), start);
@@ -112,7 +187,7 @@ final class KafkaFeed implements RowFeed {
         });
     }
 
-    private void fetchRecords(long timeoutNanos) {
+    private void fetchRecords(long timeoutNanos) throws InterruptedException {
         readers.forEach((partition, reader) -> consumer.setPaused(
                 partition,
                 reader.hasEnded() || reader.cursor.countLeadingRecords(boundary) > MAX_LEADING_RECORD_COUNT));
@@ -123,9 +198,11 @@ final class KafkaFeed implements RowFeed {
         });
         if (input.boundaries().maxLag() != null && System.nanoTime() - clockNanos >= CLOCK_INTERVAL_NANOS) {
             long clockBoundary = input.boundaries().computeClockBoundary();
-            consumer.probeEndOffsets()
-                    .forEach((partition, offset) ->
-                            Objects.requireNonNull(readers.get(partition)).offerClockBoundary(offset, clockBoundary));
+            Map<TopicPartition, Long> offsets = probe.probeHighWatermarks(readers.keySet());
+            if (!offsets.isEmpty() && outages.recordAnswer(System.nanoTime())) {
+                offsets.forEach((partition, offset) ->
+                        Objects.requireNonNull(readers.get(partition)).offerClockBoundary(offset, clockBoundary));
+            }
             clockNanos = System.nanoTime();
         }
         if (!input.exitsAtEnd() && System.nanoTime() - topicCheckNanos >= TOPIC_CHECK_INTERVAL_NANOS) {
@@ -135,8 +212,8 @@ final class KafkaFeed implements RowFeed {
         }
     }
 
-    private void checkTopic() {
-        if (consumer.probeEndOffsets().isEmpty()) {
+    private void checkTopic() throws InterruptedException {
+        if (probe.probeHighWatermarks(readers.keySet()).isEmpty()) {
             return;
         }
         List<String> slowest = readers.entrySet().stream()
@@ -153,11 +230,7 @@ final class KafkaFeed implements RowFeed {
                     .accept("the boundary waits for the partitions " + slowest
                             + "; a quiet partition needs --marker or --max-lag");
         }
-        try {
-            addNewPartitions();
-        } catch (TimeoutException exception) {
-            input.messages().accept("cannot list the partitions: " + exception.getMessage() + "; retrying");
-        }
+        tryAddNewPartitions(consumer::fetchPartitionCount);
     }
 
     private Map<TopicPartition, OffsetAndMetadata> collectOffsets() {

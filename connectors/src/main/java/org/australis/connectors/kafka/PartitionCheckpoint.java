@@ -1,6 +1,7 @@
 package org.australis.connectors.kafka;
 
 import java.util.Arrays;
+import java.util.Collection;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -22,6 +23,19 @@ record PartitionCheckpoint(Position position, long readOffset, long acknowledged
     static PartitionCheckpoint createAt(long offset) {
         return new PartitionCheckpoint(
                 new Position(offset, Timestamps.BEGINNING, Timestamps.BEGINNING), offset, Timestamps.BEGINNING);
+    }
+
+    /** Returns the time from which a topic that resumes at {@code checkpoints} has every row, or END if that is unknown. */
+    static long findInputStart(Collection<PartitionCheckpoint> checkpoints) {
+        // A partition that is read from offset 0 has all of its rows.
+        return checkpoints.stream()
+                .filter(checkpoint ->
+                        checkpoint.position.offset() > 0 || checkpoint.acknowledgedTime != Timestamps.BEGINNING)
+                .mapToLong(checkpoint -> checkpoint.acknowledgedTime == Timestamps.BEGINNING
+                        ? Timestamps.END
+                        : checkpoint.acknowledgedTime)
+                .max()
+                .orElse(Timestamps.END);
     }
 
     /** An offset that another tool has committed has no state. */

@@ -38,6 +38,11 @@ final class PartitionCursor {
         return start.readOffset();
     }
 
+    /** Returns whether an earlier run has read rows before the first offset of this one. */
+    boolean isResumed() {
+        return start.position().latestTime() != Timestamps.BEGINNING;
+    }
+
     long getOffset() {
         return offset;
     }

@@ -48,6 +48,9 @@ final class PartitionReader {
         this.endOffset = endOffset;
         this.chunks = chunks;
         submittedOffset = cursor.getOffset();
+        if (cursor.isResumed()) {
+            converter.markResumed();
+        }
     }
 
     boolean hasEnded() {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -20,20 +21,30 @@ import org.australis.core.time.Timestamps;
 
 /** A consumer that is assigned all partitions of one topic. It joins no group, so blocking causes no rebalance. */
 final class TopicConsumer implements AutoCloseable {
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
 
     private final KafkaInput input;
     private final KafkaConsumer<byte[], byte[]> consumer;
-    private boolean isReachable = true;
+    /** The first retained offset of each partition that has deleted records and no committed offset. */
+    private final Map<TopicPartition, Long> unverifiedOffsets = new HashMap<>();
 
     TopicConsumer(KafkaInput input) {
         this.input = input;
         consumer = input.settings().createConsumer(input.group());
     }
 
-    /** Assigns the partitions that are not assigned yet, and returns where each resumes. */
-    Map<TopicPartition, PartitionCheckpoint> assignNewPartitions() {
-        List<TopicPartition> partitions = listPartitions(consumer, input.topic());
+    int fetchPartitionCount() {
+        return listPartitions(consumer, input.topic()).size();
+    }
+
+    Map<TopicPartition, Long> getUnverifiedOffsets() {
+        return unverifiedOffsets;
+    }
+
+    /** Assigns those of the topic's {@code partitionCount} partitions that are not assigned yet, and returns where each resumes. */
+    Map<TopicPartition, PartitionCheckpoint> assignNewPartitions(int partitionCount) {
+        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
+                .mapToObj(index -> new TopicPartition(input.topic(), index))
+                .toList();
         Set<TopicPartition> newPartitions = new HashSet<>(partitions);
         newPartitions.removeAll(consumer.assignment());
         if (newPartitions.isEmpty()) {
@@ -43,6 +54,9 @@ final class TopicConsumer implements AutoCloseable {
         Map<TopicPartition, PartitionCheckpoint> checkpoints = new HashMap<>();
         consumer.beginningOffsets(newPartitions).forEach((partition, firstOffset) -> {
             OffsetAndMetadata committed = committedOffsets.get(partition);
+            if (committed == null && firstOffset > 0) {
+                unverifiedOffsets.put(partition, firstOffset);
+            }
             checkpoints.put(
                     partition,
                     committed == null
@@ -71,18 +85,6 @@ final class TopicConsumer implements AutoCloseable {
         return consumer.endOffsets(consumer.assignment());
     }
 
-    /** Like {@link #fetchEndOffsets}, but returns none if the brokers do not answer soon. */
-    Map<TopicPartition, Long> probeEndOffsets() {
-        try {
-            Map<TopicPartition, Long> offsets = consumer.endOffsets(consumer.assignment(), PROBE_TIMEOUT);
-            setReachable(true);
-            return offsets;
-        } catch (TimeoutException exception) {
-            setReachable(false);
-            return Map.of();
-        }
-    }
-
     /** Returns the next offset to fetch, or -1 while it is being validated after a change of leader. */
     long findPosition(TopicPartition partition) {
         try {
@@ -99,7 +101,7 @@ final class TopicConsumer implements AutoCloseable {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND,
                     "Kafka no longer has the records at " + exception.offsetOutOfRangePartitions()
-                            + ", so rows may be lost; to continue without them, use a new --group with --resume",
+                            + ", so rows may be lost. If they exist elsewhere, ingest them first. A new --group with --resume continues without them",
                     exception);
         }
     }
@@ -128,13 +130,6 @@ final class TopicConsumer implements AutoCloseable {
 
     @Override
     public void close() {
-        consumer.close(CloseOptions.timeout(PROBE_TIMEOUT));
-    }
-
-    private void setReachable(boolean hasAnswered) {
-        if (hasAnswered != isReachable) {
-            input.messages().accept(hasAnswered ? "Kafka answers again" : "Kafka does not answer; retrying");
-        }
-        isReachable = hasAnswered;
+        consumer.close(CloseOptions.timeout(TopicProbe.TIMEOUT));
     }
 }

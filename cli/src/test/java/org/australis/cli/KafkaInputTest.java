@@ -1,0 +1,182 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code ingest --topic} passes no record that it has not read, and a restart continues like an uninterrupted run. */
+@Timeout(90)
+class KafkaInputTest extends SingleNodeFixture {
+    private static KafkaBroker broker;
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new KafkaBroker(directory.resolve("kafka"));
+    }
+
+    @AfterAll
+    static void stopBroker() {
+        broker.close();
+    }
+
+    @Test
+    void theClockDoesNotPassARecordBehindAnOpenTransaction() throws Exception {
+        createTableAndTopic("blocked");
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "blocked"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("blocked", formatJson(1, 1))).get();
+            sendValues("blocked", 0, formatJson(2, 1));
+            try (CommandProcess agent = startCommand(createCommand("blocked", "--max-lag=100ms"))) {
+                waitForCommittedOffsets("blocked");
+                agent.waitForOutput("rows read 0");
+                producer.abortTransaction();
+                assertThat(readRecordUntil("blocked", 9)).isEqualTo("1,11,2");
+            }
+        }
+    }
+
+    @Test
+    void theBoundaryDoesNotPassAnAddedPartition() throws Exception {
+        createTableAndTopic("grown");
+        sendValues("grown", 0, formatJson(1, 1), formatJson(3, 1));
+        try (CommandProcess _ = startCommand(createCommand("grown", "--on-error=skip"));
+                Admin admin = broker.createAdmin()) {
+            readRecordUntil("grown", 2);
+            admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(2)))
+                    .all()
+                    .get();
+            sendValues("grown", 1, formatJson(4, 1), formatJson(9, 1));
+            sendValues("grown", 0, formatJson(9, 1));
+            assertThat(readRecordUntil("grown", 8)).isEqualTo("1,11,1 1,11,3 1,11,4");
+        }
+    }
+
+    @Test
+    void aStreamThatIsCreatedDuringTheRunIsAccepted() throws Exception {
+        createTableAndTopic("extended");
+        sendValues("extended", 0, formatJson(3, 1));
+        try (CommandProcess agent = startCommand(createCommand("extended", "--all-streams"))) {
+            readRecordUntil("extended", 2);
+            runCommand("sql", "-e", "CREATE STREAM '2' INTO extended WITH (site = '12', start = 'earliest')")
+                    .assertSuccess();
+            sendValues("extended", 0, formatJson(50, 2), formatJson(90, 1));
+            agent.waitForOutput("rows read 3");
+            assertThat(readRecordUntil("extended", 80)).isEqualTo("1,11,3 2,12,50");
+        }
+    }
+
+    @Test
+    void expiredOffsetsWithDeletedRecordsNeedResume() throws Exception {
+        createTableAndTopic("expired");
+        sendValues("expired", 0, formatJson(1, 1));
+        runCommand(createCommand("expired", "--exit-at-end")).assertSuccess();
+        sendValues("expired", 0, formatJson(2, 1), formatJson(3, 1));
+        try (Admin admin = broker.createAdmin()) {
+            admin.deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(2)))
+                    .all()
+                    .get();
+            admin.deleteConsumerGroups(List.of("expired")).all().get();
+        }
+        for (int attempt = 0; attempt < 2; attempt++) {
+            runCommand(createCommand("expired", "--exit-at-end")).assertFailure("offsets have expired", "may be lost");
+        }
+        runCommand("ingest", "expired", writeFile("2,1,2")).assertSuccess();
+        runCommand(createCommand("expired", "--exit-at-end", "--resume", "--close"))
+                .assertSuccess();
+        assertThat(readRecord("expired")).isEqualTo("1,11,1 1,11,2 1,11,3");
+    }
+
+    /** The posted segment stands for a live segment that a killed run has committed before its backlog. */
+    @Test
+    void aRestartFillsAHoleWithoutRows() throws Exception {
+        createTableAndTopic("quiet");
+        Object[] command = createCommand("quiet", "--exit-at-end", "--marker=#end");
+        sendValues("quiet", 0, formatJson(1, 1), "#end " + formatTime(2));
+        runCommand(command).assertSuccess();
+        String segment =
+                "{\"stream\":\"1\",\"from\":\"" + formatTime(5) + "\",\"to\":\"" + formatTime(6) + "\",\"rows\":[]}";
+        assertThat(postSegments("quiet", segment).statusCode()).isEqualTo(200);
+        sendValues("quiet", 0, "#end " + formatTime(8));
+        assertThat(runCommand(command).assertSuccess().errors()).doesNotContain("lacks");
+        assertThat(readRecordUntil("quiet", 8)).isEqualTo("1,11,1");
+    }
+
+    @Test
+    void aRestartAcceptsAFirstRecordWithoutTheKeysOfSet() throws Exception {
+        createTableAndTopic("nested");
+        String set = "--set=n = CAST(candidate.ra AS INT)";
+        sendValues("nested", 0, formatCandidate(1, "{\"ra\":1}"));
+        runCommand(createCommand("nested", "--exit-at-end", set)).assertSuccess();
+        sendValues("nested", 0, formatCandidate(2, "null"), formatCandidate(3, "{\"ra\":3,\"dec\":0}"));
+        runCommand(createCommand("nested", "--exit-at-end", set, "--close")).assertSuccess();
+        assertThat(readRecord("nested")).isEqualTo("1,11,1 1,11, 1,11,3");
+    }
+
+    @Test
+    void aMarkerMayHaveTheRegistryPrefix() throws Exception {
+        createTableAndTopic("prefixed");
+        sendValues("prefixed", 0, formatJson(1, 1), "\0\0\0\0\1{\"boundary\":\"" + formatTime(4) + "\"}");
+        runCommand(createCommand("prefixed", "--exit-at-end", "--marker={\"boundary\""))
+                .assertSuccess();
+        assertThat(readRecordUntil("prefixed", 4)).isEqualTo("1,11,1");
+    }
+
+    private static void createTableAndTopic(String name) throws Exception {
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+    }
+
+    private static Object[] createCommand(String name, String... options) {
+        return Stream.concat(
+                        Stream.of(
+                                "ingest",
+                                name,
+                                "--topic=" + name,
+                                "--group=" + name,
+                                "--kafka-config=" + broker.getConfigFile()),
+                        Arrays.stream(options))
+                .toArray();
+    }
+
+    private static void sendValues(String topic, int partition, String... values) throws Exception {
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of())) {
+            for (String value : values) {
+                producer.send(new ProducerRecord<>(topic, partition, null, value))
+                        .get();
+            }
+        }
+    }
+
+    private static void waitForCommittedOffsets(String group) throws Exception {
+        try (Admin admin = broker.createAdmin()) {
+            while (admin.listConsumerGroupOffsets(group)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .isEmpty()) {
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    private static String formatJson(int second, int stream) {
+        return "{\"ts\":\"" + formatTime(second) + "\",\"id\":" + stream + ",\"n\":" + second + "}";
+    }
+
+    private static String formatCandidate(int second, String candidate) {
+        return "{\"ts\":\"" + formatTime(second) + "\",\"candidate\":" + candidate + "}";
+    }
+}

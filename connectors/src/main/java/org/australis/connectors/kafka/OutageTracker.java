@@ -1,0 +1,34 @@
+package org.australis.connectors.kafka;
+
+import org.australis.core.time.Timestamps;
+
+/**
+ * Suspends {@code --max-lag} at the start and after an outage of Kafka. Producers keep their records during an outage, so
+ * a topic that answers again is not complete until they have reconnected.
+ */
+final class OutageTracker {
+    /** The default of {@code reconnect.backoff.max.ms} in librdkafka. That of the Java client is 1 s. */
+    private static final long MAX_RECONNECT_NANOS = 10 * Timestamps.SECOND;
+
+    private final long maxLagNanos;
+    private long answerNanos;
+    private long suspensionEndNanos;
+
+    OutageTracker(long maxLagNanos, long nowNanos) {
+        this.maxLagNanos = maxLagNanos;
+        answerNanos = nowNanos;
+        suspensionEndNanos = nowNanos + maxLagNanos;
+    }
+
+    /** Records that the leaders of all partitions have answered, and returns whether the clock may set a boundary. */
+    boolean recordAnswer(long nowNanos) {
+        long gapNanos = nowNanos - answerNanos;
+        answerNanos = nowNanos;
+        if (gapNanos > TopicProbe.TIMEOUT.toNanos()) {
+            // An exponential backoff is at most as long as the outage.
+            long durationNanos = Math.min(gapNanos, MAX_RECONNECT_NANOS) + maxLagNanos;
+            suspensionEndNanos = nowNanos + Math.max(durationNanos, suspensionEndNanos - nowNanos);
+        }
+        return nowNanos - suspensionEndNanos >= 0;
+    }
+}

@@ -1,0 +1,26 @@
+package org.australis.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.australis.core.time.Timestamps;
+import org.junit.jupiter.api.Test;
+
+class OutageTrackerTest {
+    private final OutageTracker tracker = new OutageTracker(5 * Timestamps.SECOND, 0);
+
+    @Test
+    void theClockWaitsForProducersAtTheStartAndAfterAnOutage() {
+        assertThat(findFirstClockSecond(0)).isEqualTo(5);
+        assertThat(findFirstClockSecond(8)).isEqualTo(8 + 3 + 5);
+        assertThat(findFirstClockSecond(100)).isEqualTo(100 + 10 + 5);
+    }
+
+    /** Kafka answers once per second from {@code firstSecond} on. */
+    private long findFirstClockSecond(long firstSecond) {
+        long second = firstSecond;
+        while (!tracker.recordAnswer(second * Timestamps.SECOND)) {
+            second++;
+        }
+        return second;
+    }
+}
