@@ -107,6 +107,7 @@ final class HostedPartition implements Member.Listener {
                 nextMaintenanceNanos = endpoint.monotonicNanos() + MAINTENANCE_PERIOD_NANOS;
                 runMaintenance();
             }
+            pauseFiller.updateDemand();
             member.poll();
             if (member.isHistoryComplete()) {
                 store.getView().analyzeGaps();

@@ -84,6 +84,9 @@ public final class IngestService implements LocalPartitions {
                 request -> coordinate(request.id(), coordinator -> coordinator.describe(request)));
         rpc.register(StreamMethods.GET_BOUNDARIES, id -> coordinate(id, StreamCoordinator::getBoundaries));
         rpc.register(
+                StreamMethods.LIST_CLOSED,
+                request -> coordinate(request.id(), coordinator -> coordinator.listClosedStreams(request)));
+        rpc.register(
                 StreamMethods.FENCE,
                 request -> coordinate(request.id(), coordinator -> coordinator.commitFence(request)));
 

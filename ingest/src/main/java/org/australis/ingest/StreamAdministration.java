@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.PartitionId;
@@ -21,6 +22,7 @@ import org.australis.ingest.streams.PartitionCaller;
 import org.australis.ingest.streams.SiteTimes;
 import org.australis.ingest.streams.StreamCreator;
 import org.australis.ingest.streams.StreamMethods;
+import org.australis.protocol.RpcMethod;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.source.Term;
 import org.australis.transport.Endpoint;
@@ -51,8 +53,12 @@ public final class StreamAdministration {
                 streams.stream().filter(NewStream::paused).map(NewStream::name).toList();
         return StreamCreator.createStreams(endpoint, catalog, topology, table, streams)
                 .thenCompose(created -> callPrimaries(
-                                table, streams.stream().map(NewStream::name).toList(), null)
-                        .thenCompose(_ -> callPrimaries(table, pausedNames, StreamState.PAUSED))
+                                StreamMethods.CHANGE_STATE,
+                                Map.of(
+                                        table,
+                                        streams.stream().map(NewStream::name).toList()),
+                                null)
+                        .thenCompose(_ -> changeStreamStates(table, pausedNames, StreamState.PAUSED))
                         .handle((_, error) -> {
                             if (error != null) {
                                 throw new AustralisException(
@@ -66,7 +72,30 @@ public final class StreamAdministration {
 
     /** Pauses, resumes or closes streams. Pausing and closing abandon the holes of a stream. */
     public CompletableFuture<Void> changeStreamStates(String table, List<String> streamNames, StreamState state) {
-        return callPrimaries(table, streamNames, state);
+        return changeStates(Map.of(table, streamNames), state, closedCount -> closedCount > 0);
+    }
+
+    /** As {@link #changeStreamStates}, but a site can be resumed unless all of its streams are closed. */
+    public CompletableFuture<Void> changeSiteState(Map<String, List<String>> namesByTable, StreamState state) {
+        int streamCount = namesByTable.values().stream().mapToInt(List::size).sum();
+        return changeStates(namesByTable, state, closedCount -> closedCount == streamCount);
+    }
+
+    /** Decides on a refusal before any partition changes. A stream that is closed meanwhile counts as closed afterwards. */
+    private CompletableFuture<Void> changeStates(
+            Map<String, List<String>> namesByTable, StreamState state, IntPredicate refusesResume) {
+        return callPrimaries(StreamMethods.LIST_CLOSED, state == StreamState.ACTIVE ? namesByTable : Map.of(), state)
+                .thenCompose(results -> {
+                    List<String> closedNames = results.stream()
+                            .flatMap(result -> result.names().stream())
+                            .toList();
+                    if (refusesResume.test(closedNames.size())) {
+                        throw new AustralisException(
+                                AustralisException.Code.CONFLICT, "stream '" + closedNames.getFirst() + "' is closed");
+                    }
+                    return callPrimaries(StreamMethods.CHANGE_STATE, namesByTable, state)
+                            .thenAccept(_ -> {});
+                });
     }
 
     /** Returns the latest event time of the partitions that answer, or {@code Timestamps.BEGINNING} before any input. */
@@ -152,19 +181,20 @@ public final class StreamAdministration {
         return !status.diskStalled() && !status.diskFull();
     }
 
-    private CompletableFuture<Void> callPrimaries(String table, List<String> streamNames, @Nullable StreamState state) {
-        return CompletableFuture.completedFuture(catalog.getSnapshot())
-                .thenApply(snapshot -> groupByRegion(snapshot.get(TableEntry.KIND, table), streamNames))
-                .thenCompose(streamsByRegion -> CompletableFuture.allOf(streamsByRegion.entrySet().stream()
-                        .map(group -> {
-                            PartitionId id = new PartitionId(table, group.getKey());
-                            return caller.call(
-                                    id,
-                                    StreamMethods.CHANGE_STATE,
-                                    new StreamMethods.StateRequest(id, group.getValue(), state),
-                                    2 * PartitionCaller.COMMIT_TIMEOUT_NANOS);
-                        })
-                        .toArray(CompletableFuture<?>[]::new)));
+    private <R> CompletableFuture<List<R>> callPrimaries(
+            RpcMethod<StreamMethods.StateRequest, R> method,
+            Map<String, List<String>> namesByTable,
+            @Nullable StreamState state) {
+        return CompletableFuture.completedFuture(catalog.getSnapshot()).thenCompose(snapshot -> {
+            List<StreamMethods.StateRequest> requests = new ArrayList<>();
+            namesByTable.forEach((table, names) -> groupByRegion(snapshot.get(TableEntry.KIND, table), names)
+                    .forEach((region, streams) -> requests.add(
+                            new StreamMethods.StateRequest(new PartitionId(table, region), streams, state))));
+            return Futures.collectAll(requests.stream()
+                    .map(request ->
+                            caller.call(request.id(), method, request, 2 * PartitionCaller.COMMIT_TIMEOUT_NANOS))
+                    .toList());
+        });
     }
 
     private static Map<String, List<TableEntry.Stream>> groupByRegion(TableEntry table, List<String> streamNames) {

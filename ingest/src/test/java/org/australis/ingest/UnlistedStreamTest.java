@@ -7,6 +7,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.ingest.IngestCluster.HOME;
 import static org.australis.ingest.IngestCluster.TABLE;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.ingest.log.LogEntry;
@@ -54,6 +55,21 @@ class UnlistedStreamTest {
                 .extracting(ClusterStatus.StreamStatus::state)
                 .hasSize(6)
                 .containsOnly("active");
+    }
+
+    @Test
+    void siteInTwoRegionsBlocksNoOtherSite() {
+        cluster.createSite(0, HOME);
+        cluster.createSite(1, "r02");
+        TableEntry table = cluster.getTable();
+        List<TableEntry.Stream> streams = new ArrayList<>(table.streams());
+        streams.add(new TableEntry.Stream("01", "0", "r02", BEGINNING, 0));
+        cluster.catalog.put(TableEntry.KIND, TABLE, new TableEntry(table.definition(), 0, streams));
+        cluster.world.runFor(SECOND);
+
+        cluster.createSite(2, HOME);
+
+        assertThat(cluster.getTable().streams()).hasSize(10);
     }
 
     private void logStream(TableEntry.Stream stream) {

@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.MARKERS;
@@ -79,5 +80,35 @@ class PausedStreamTest {
             assertThat(subscriber.countEvents(QueryEvent.Tentative.class, from)).isZero();
             assertThat(subscriber.getStableFrontier()).isGreaterThan(from + 13 * SECOND);
         });
+    }
+
+    @Test
+    void queryStaysStableAfterThePausedRegionIsSwitchedOff() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.createStream(ScriptedCluster.READINGS, 3);
+        RecordReader reader = script.createQuery("stream_ids", "regions = 'r1,r2'", "SELECT stream_id FROM readings");
+        script.cluster.executeSql("ALTER STREAM '3' INTO readings PAUSE");
+        script.world.runFor(20 * SECOND);
+        List.of("r3-n1", "r3-n2").forEach(node -> script.world.getProcess(node).powerOff());
+
+        script.commitSegment(1, 0, 10, new Reading(5, 0));
+        script.waitUntilStable(reader, 10);
+
+        assertThat(reader.formatStableValues()).containsExactly("[1]");
+    }
+
+    @Test
+    void refusedGroupResumesNoStreamOfAnotherRegion() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 2);
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings PAUSE; ALTER STREAM '2' INTO readings CLOSE");
+
+        assertThatThrownBy(() -> script.cluster.executeSql(
+                        "ALTER STREAM '2' INTO readings RESUME; ALTER STREAM '1' INTO readings RESUME"))
+                .hasMessageContaining("stream '2' is closed");
+        script.world.runFor(SECOND);
+
+        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("")).streams())
+                .extracting(ClusterStatus.StreamStatus::state)
+                .containsExactly("paused", "closed");
     }
 }

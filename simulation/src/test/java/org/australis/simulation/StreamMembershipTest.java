@@ -1,6 +1,7 @@
 package org.australis.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 import static org.australis.simulation.ScriptedCluster.MARKERS;
@@ -16,6 +17,7 @@ import org.australis.core.io.Capacities;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -166,6 +168,101 @@ class StreamMembershipTest {
 
             assertThat(reader.formatStableValues()).containsExactly("[" + stream + "]");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void consumerThatMissedAReplacementStopsAtTheStartOfALaterStream(boolean replacementFails) {
+        ScriptedCluster script = new ScriptedCluster(1, new Topology(4, 2, 1));
+        createStream(script, READINGS, 1, "r4");
+        createStream(script, READINGS, 2, "r4");
+        String unrelated = "QUERY unrelated WITH (regions = 'r1,r2') AS SELECT amount FROM readings";
+        script.cluster.executeSql("CREATE " + unrelated);
+        RecordReader reader = script.createQuery("stream_ids", "regions = 'r4,r1'", "SELECT stream_id FROM readings");
+        script.commitSegment(1, 0, 20);
+        script.commitSegment(2, 0, replacementFails ? 20 : 10);
+        SimulatedProcess replica = script.world.getProcess(
+                script.cluster.listReplicas("stream_ids", -1).getFirst());
+        replica.kill();
+        script.world.runFor(10 * SECOND);
+        if (replacementFails) {
+            script.world.getNetwork().isolate("r4");
+            assertThatThrownBy(() -> script.cluster.executeSql("CREATE OR REPLACE " + unrelated))
+                    .hasMessageContaining("is unavailable");
+            script.world.runFor(5 * SECOND);
+            script.world.getNetwork().heal();
+            script.world.runFor(5 * SECOND);
+        } else {
+            script.cluster.executeSql("CREATE OR REPLACE " + unrelated);
+        }
+        script.cluster.executeSql("CREATE STREAM '3' INTO readings WITH (region = 'r4', start = 'earliest')");
+        long start = script.cluster
+                .getCatalog()
+                .get(TableEntry.KIND, READINGS)
+                .streams()
+                .getLast()
+                .start();
+        script.commitSegment(1, 0, 30);
+        script.commitSegment(2, 0, 30);
+        script.world.runFor(SECOND);
+
+        script.world.getNetwork().isolate("r4");
+        replica.restart();
+        script.world.runFor(10 * SECOND);
+        script.world.getNetwork().heal();
+        script.world.runFor(5 * SECOND);
+        script.startSource(READINGS, 3);
+        script.commitSegment(3, 0, 30, new Reading(start / SECOND, 0));
+        script.waitUntilStable(reader, 30);
+
+        assertThat(reader.formatStableValues()).containsExactly("[3]");
+    }
+
+    @Test
+    void switchedOffRegionWithOnlyClosedStreamsBlocksNoFence() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.createStream(READINGS, 3);
+        RecordReader reader = script.createQuery("stream_ids", "regions = 'r1,r2'", "SELECT stream_id FROM readings");
+        script.cluster.executeSql("ALTER STREAM '3' INTO readings CLOSE");
+        script.world.runFor(20 * SECOND);
+        List.of("r3-n1", "r3-n2").forEach(node -> script.world.getProcess(node).powerOff());
+
+        script.createStream(READINGS, 2);
+        script.commitSegment(2, 0, 10, new Reading(5, 0));
+        script.commitSegment(1, 0, 10);
+        script.waitUntilStable(reader, 10);
+
+        assertThat(reader.formatStableValues()).containsExactly("[2]");
+    }
+
+    /** The statement on markers has planned for a query without output, and waits for its fence meanwhile. */
+    @Test
+    void firstStreamOfAQueryLimitsAConcurrentStreamOfItsOtherTable() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.createStream(MARKERS, 3);
+        RecordReader reader = script.createQuery(
+                "stream_ids",
+                "regions = 'r1,r2'",
+                "SELECT stream_id FROM readings WHERE stream_id = 4 UNION ALL SELECT stream_id FROM markers WHERE stream_id = 5");
+        script.world.getNetwork().isolate("r3");
+        script.commitSegment(1, 0, 10);
+        script.world.runFor(5 * SECOND);
+        CompletableFuture<?> creation =
+                script.cluster.getAdmin().executeSql("CREATE STREAM '5' INTO markers WITH (region = 'r3')");
+        script.world.runFor(SECOND);
+        createStream(script, READINGS, 4, "r1");
+        script.waitUntilStable(reader, 10);
+
+        script.world.getNetwork().heal();
+        script.cluster.await(creation);
+
+        assertThat(script.cluster
+                        .getCatalog()
+                        .get(TableEntry.KIND, MARKERS)
+                        .streams()
+                        .getLast()
+                        .start())
+                .isEqualTo(10 * SECOND);
     }
 
     private static void createStream(ScriptedCluster script, String table, int stream, String region) {

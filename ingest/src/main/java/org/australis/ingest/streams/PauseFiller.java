@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
@@ -89,16 +90,45 @@ public final class PauseFiller {
         }
     }
 
+    /**
+     * Polled on every member. No source waits for the commits of a query that reads only paused and closed streams here,
+     * so this lets a remote member replace a lost home region for it.
+     */
+    public void updateDemand() {
+        PartitionState committed = member.getStore().getCommitted();
+        if (committed.findStreams(StreamState.PAUSED).isEmpty()) {
+            queryInputs = List.of();
+            queryInputsVersion = -1;
+            return;
+        }
+
+        updateQueryInputs();
+        if (queryInputs.stream()
+                .anyMatch(input -> readsStreamInState(input, committed, StreamState.PAUSED)
+                        && !readsStreamInState(input, committed, StreamState.ACTIVE))) {
+            member.recordDemand();
+        }
+    }
+
+    private boolean readsStreamInState(QueryInput input, PartitionState state, StreamState streamState) {
+        return findStreamIndexes(input, state)
+                .anyMatch(index -> state.getStream(index).getState() == streamState);
+    }
+
+    private IntStream findStreamIndexes(QueryInput input, PartitionState state) {
+        return input.streams().getOrDefault(member.getEntry().id(), Set.of()).stream()
+                .mapToInt(state::findStreamIndex)
+                .filter(index -> index >= 0);
+    }
+
     public void poll(Primary primary) {
         PartitionState logged = member.getStore().getLogged();
         BitSet pausedStreams = logged.findStreams(StreamState.PAUSED);
         if (pausedStreams.isEmpty()) {
             remoteBoundaries.clear();
-            queryInputs = List.of();
-            queryInputsVersion = -1;
             return;
         }
-        updateQueryInputs();
+
         neededPartitions.clear();
         groupByFillTime(logged, pausedStreams)
                 .forEach((time, streams) -> fillStreams(primary, logged, streams, time, true));
@@ -116,10 +146,7 @@ public final class PauseFiller {
         for (QueryInput input : queryInputs) {
             long time = input.findFillTime(ownId, id -> id.equals(ownId) ? own : findRemoteBoundaries(id), clockTime);
             if (time > tableTime) {
-                input.streams().getOrDefault(ownId, Set.of()).stream()
-                        .mapToInt(logged::findStreamIndex)
-                        .filter(index -> index >= 0)
-                        .forEach(index -> fillTimes[index] = Math.max(fillTimes[index], time));
+                findStreamIndexes(input, logged).forEach(index -> fillTimes[index] = Math.max(fillTimes[index], time));
             }
         }
 

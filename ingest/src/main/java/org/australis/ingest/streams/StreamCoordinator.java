@@ -81,6 +81,10 @@ public final class StreamCoordinator {
     }
 
     public CompletableFuture<StreamMethods.FenceResult> commitFence(StreamMethods.FenceRequest request) {
+        // A region with active streams may be cut off with its sources, and then keeps its members.
+        if (store.getCommitted().findStreams(StreamState.ACTIVE).isEmpty()) {
+            member.recordDemand();
+        }
         Primary primary = getPrimary();
         if (findFence(request.membershipVersion()) == null) {
             primary.append(new LogEntry.Fence(request.membershipVersion()));
@@ -121,6 +125,17 @@ public final class StreamCoordinator {
         return primary.awaitCommit();
     }
 
+    public CompletableFuture<StreamMethods.ClosedStreams> listClosedStreams(StreamMethods.StateRequest request) {
+        member.recordDemand();
+        Primary primary = getPrimary();
+        List<String> names = findStreams(request.streams()).stream()
+                .mapToObj(store.getLogged()::getStream)
+                .filter(stream -> stream.getState() == StreamState.CLOSED)
+                .map(stream -> stream.getDefinition().name())
+                .toList();
+        return primary.awaitCommit().thenApply(_ -> new StreamMethods.ClosedStreams(names));
+    }
+
     static void closeStreams(Primary primary, PartitionState logged, BitSet streams) {
         abandonHoles(primary, logged, streams);
         PauseFiller.fillStreams(primary, logged, streams, Timestamps.END, false);
@@ -138,14 +153,7 @@ public final class StreamCoordinator {
     /** Closed streams are left as they are, so that a site can be paused when some of its streams have ended. */
     private void changePause(Primary primary, BitSet streams, boolean paused) {
         PartitionState logged = store.getLogged();
-        BitSet closedStreams = logged.findStreams(StreamState.CLOSED);
-        int firstStream = streams.nextSetBit(0);
-        streams.andNot(closedStreams);
-        if (streams.isEmpty() && !paused) {
-            throw new AustralisException(
-                    AustralisException.Code.CONFLICT,
-                    "stream '" + logged.getStream(firstStream).getDefinition().name() + "' is closed");
-        }
+
         streams.and(logged.findStreams(paused ? StreamState.ACTIVE : StreamState.PAUSED));
         if (paused) {
             abandonHoles(primary, logged, streams);

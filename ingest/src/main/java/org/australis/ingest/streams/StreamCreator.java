@@ -207,6 +207,7 @@ public final class StreamCreator {
                         name,
                         new TableEntry(fenced.definition(), fenced.membershipVersion() + 1, nextStreams));
             }
+            readers.listAwaitedTables().forEach(name -> transaction.requireUnchanged(snapshot, TableEntry.KIND, name));
             for (QueryEntry query : endedQueries) {
                 transaction.requireUnchanged(snapshot, QueryEntry.KIND, query.name());
                 transaction.put(QueryEntry.KIND, query.name(), TableReaders.markEnded(snapshot, query));

@@ -55,23 +55,23 @@ final class StreamDefinitions {
         Map<String, Integer> countsByRegion = new HashMap<>();
         for (int index = 0; index < allStreams.size(); index++) {
             TableEntry.Stream stream = allStreams.get(index);
+            // Concurrent statements of an earlier release can have left conflicts among the existing streams.
+            boolean isNew = index >= table.streams().size();
             int newestIndex = table.definition().streamColumn() < 0
                     ? index
                     : columns.findStreamIndex(columns.getStreamValues(), index);
-            if (!names.add(stream.name()) || newestIndex != index) {
+            if (!names.add(stream.name())
+                    || (newestIndex != index && newestIndex >= table.streams().size())) {
                 throw createDuplicateError(table.definition().name(), stream.name());
             }
             String firstSite = sitesByKey.computeIfAbsent(columns.getSiteKey(index), _ -> stream.site());
-            // A table of an earlier release can already have both spellings.
-            if (index >= table.streams().size()
-                    && !regionsBySite.containsKey(stream.site())
-                    && !firstSite.equals(stream.site())) {
+            if (isNew && !regionsBySite.containsKey(stream.site()) && !firstSite.equals(stream.site())) {
                 throw AustralisException.invalid("stream '" + stream.name() + "' has the site '" + stream.site()
                         + "', which is the same value as the site '" + firstSite + "'; use that spelling");
             }
 
             String siteRegion = regionsBySite.computeIfAbsent(stream.site(), _ -> stream.region());
-            if (!stream.site().isEmpty() && !siteRegion.equals(stream.region())) {
+            if (isNew && !stream.site().isEmpty() && !siteRegion.equals(stream.region())) {
                 throw AustralisException.invalid("stream '" + stream.name() + "' is in region " + stream.region()
                         + ", but its site '" + stream.site() + "' is in region " + siteRegion);
             }

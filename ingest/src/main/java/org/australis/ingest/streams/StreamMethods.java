@@ -24,6 +24,8 @@ public final class StreamMethods {
 
     public static final RpcMethod<StateRequest, Boolean> CHANGE_STATE =
             new RpcMethod<>("ingest_change_state", StateRequest.class, Boolean.class);
+    public static final RpcMethod<StateRequest, ClosedStreams> LIST_CLOSED =
+            new RpcMethod<>("ingest_list_closed", StateRequest.class, ClosedStreams.class);
     /** Any holder answers. */
     public static final RpcMethod<PartitionId, Boolean> FORCE_TRUST =
             new RpcMethod<>("ingest_force_trust", PartitionId.class, Boolean.class);
@@ -72,4 +74,7 @@ public final class StreamMethods {
             PartitionId id,
             List<TableEntry.Stream> streams,
             @Nullable StreamState state) {}
+
+    /** The names of the requested streams that are closed. */
+    public record ClosedStreams(List<String> names) {}
 }

@@ -106,6 +106,16 @@ final class TableReaders {
                         !match.hasEnded() && match.listStreamsInRegions().isEmpty());
     }
 
+    /** Returns the tables in which a new stream could start the stable output of a matching query that has none yet. */
+    List<String> listAwaitedTables() {
+        return matches.stream()
+                .filter(match -> match.streams().awaitsFirstStream())
+                .flatMap(match -> match.query().plan().scans().stream())
+                .map(QueryPlan.Scan::table)
+                .distinct()
+                .toList();
+    }
+
     Constraint computeConstraint(Map<String, TableFence> fencesByTable) {
         long minStart = Timestamps.BEGINNING;
         Map<Long, QueryEntry> unlimitedQueries = new TreeMap<>();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.metadata.TableEntry;
@@ -74,27 +75,26 @@ final class StreamStatements {
                 ? snapshot.list(TableEntry.KIND)
                 : List.of(getStreamTable(statement.table(), statement.position(), snapshot));
         StreamState state = convertAction(statement.action());
-        List<CompletableFuture<Integer>> changes = new ArrayList<>();
+        Map<String, List<String>> namesByTable = new TreeMap<>();
         for (TableEntry table : tables) {
             List<String> names = table.streams().stream()
                     .filter(stream -> stream.site().equals(statement.site()))
                     .map(TableEntry.Stream::name)
                     .toList();
             if (!names.isEmpty()) {
-                changes.add(streams.changeStreamStates(table.definition().name(), names, state)
-                        .thenApply(done -> names.size()));
+                namesByTable.put(table.definition().name(), names);
             }
         }
-        if (changes.isEmpty()) {
+        if (namesByTable.isEmpty()) {
             throw statement
                     .position()
                     .createError(
                             AustralisException.Code.NOT_FOUND, "no stream has the site '" + statement.site() + "'");
         }
-        return locateFailure(List.of(statement), Futures.collectAll(changes))
-                .thenApply(counts -> List.of(StatementResults.createMessage(
-                        "site '" + statement.site() + "' is " + formatState(state) + "; streams: "
-                                + counts.stream().mapToInt(Integer::intValue).sum())));
+        return locateFailure(List.of(statement), streams.changeSiteState(namesByTable, state))
+                .thenApply(_ -> List.of(StatementResults.createMessage("site '" + statement.site() + "' is "
+                        + formatState(state) + "; streams: "
+                        + namesByTable.values().stream().mapToInt(List::size).sum())));
     }
 
     CompletableFuture<List<StatementResult>> forceRecovery(

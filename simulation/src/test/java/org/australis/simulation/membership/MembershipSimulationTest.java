@@ -12,7 +12,7 @@ class MembershipSimulationTest {
     static LongStream listSeeds() {
         String seeds = System.getProperty("soakSeeds");
         return seeds == null
-                ? LongStream.rangeClosed(1, 12)
+                ? LongStream.rangeClosed(1, 16)
                 : Stream.of(seeds.split(",")).mapToLong(Long::parseLong);
     }
 
