@@ -100,6 +100,14 @@ class ExpressionTest {
             REGEXP_REPLACE('a𝛼b', 'x*', '-') => -a-𝛼-b-
             REGEXP_REPLACE('aa a', '^a|\\b', '-') => -a- -a-
             REGEXP_REPLACE(dec, '(0)', '$2') => NULL
+            TRUNCATE(CAST(8.7 AS REAL), 1) => 8.7
+            ROUND(CAST(0.285 AS REAL), 2) => 0.29
+            ROUND(CAST('-Infinity' AS REAL), 2) => -Infinity
+            CAST(CAST(0.285 AS REAL) AS DECIMAL(5, 2)) => 0.29
+            INTERVAL '1' SECOND * CAST(8.7 AS REAL) => PT8.7S
+            INTERVAL '87' SECOND / CAST(8.7 AS REAL) => PT10S
+            HEALPIX_TO_DEC(8, HEALPIX(8, 359.99999999999994e0, -41.810314895778596e0)) BETWEEN -42.1 AND -41.5 => true
+            HEALPIX_TO_DEC(8, HEALPIX(8, 359.99999999999994e0, 41.810314895778596e0)) BETWEEN 41.5 AND 42.1 => true
             REGEXP_REPLACE(dec, '(0)', '${name}') => NULL
             REGEXP(REPEAT('a', 5000), '(a*)*b') => false
             DATE_FORMAT(TIMESTAMP '1969-12-31 23:59:59.123456', 'yyyyMMdd HH:mm:ss.SSSSSS') => 19691231 23:59:59.123456

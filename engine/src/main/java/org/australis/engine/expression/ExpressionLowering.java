@@ -148,6 +148,7 @@ final class ExpressionLowering {
             case DEG_TO_HMS -> library.callMethod(Sexagesimal.class, "formatHms");
             case DEG_TO_DMS -> library.callMethod(Sexagesimal.class, "formatDms");
             case HEALPIX -> library.callMethod(Healpix.class, "computeIndex");
+            case HEALPIX_V1 -> library.callMethod(Healpix.class, "computeIndexV1");
             case HEALPIX_TO_RA -> library.callMethod(Healpix.class, "computeCenterRa");
             case HEALPIX_TO_DEC -> library.callMethod(Healpix.class, "computeCenterDeclination");
             case GALACTIC_LONGITUDE -> library.callMethod(GalacticCoordinates.class, "computeLongitude");

@@ -147,7 +147,11 @@ public enum ScalarFunction {
     DEG_TO_DMS,
     TO_MJD,
     /** An order, a right ascension and a declination. */
+    @JsonProperty("HEALPIX_V2")
     HEALPIX,
+    /** Gives a wrong base cell where rounding moves a position across RA 360 at the edge of a polar cap. */
+    @JsonProperty("HEALPIX")
+    HEALPIX_V1,
     /** An order and a nested index. So is HEALPIX_TO_DEC. */
     HEALPIX_TO_RA,
     HEALPIX_TO_DEC,

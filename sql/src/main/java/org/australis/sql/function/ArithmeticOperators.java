@@ -86,7 +86,7 @@ final class ArithmeticOperators {
             return bindNumbers(ScalarFunction.MULTIPLY, arguments);
         }
         Expression interval = arguments.get(intervalIndex);
-        Expression factor = arguments.getNumber(1 - intervalIndex);
+        Expression factor = Types.widenByDigits(arguments.getNumber(1 - intervalIndex));
         OptionalLong length = Literals.findInterval(interval);
         BigDecimal constantFactor = Literals.findExactNumber(factor);
         return length.isPresent() && constantFactor != null
@@ -101,7 +101,9 @@ final class ArithmeticOperators {
         return arguments.hasKind(1, Kind.INTERVAL)
                 ? createCall(ScalarFunction.DIVIDE, DataType.DOUBLE, arguments.values())
                 : createCall(
-                        ScalarFunction.DIVIDE, DataType.INTERVAL, List.of(arguments.get(0), arguments.getNumber(1)));
+                        ScalarFunction.DIVIDE,
+                        DataType.INTERVAL,
+                        List.of(arguments.get(0), Types.widenByDigits(arguments.getNumber(1))));
     }
 
     private static Expression bindNumbers(ScalarFunction function, Arguments arguments) {

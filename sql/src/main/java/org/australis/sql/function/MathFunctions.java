@@ -65,7 +65,9 @@ final class MathFunctions {
                 return createCall(
                         function,
                         widenForCarry(type, arguments.size() == 1 ? 0 : type.scale()),
-                        arguments.mapAll(index -> index == 0 ? arguments.getNumber(0) : arguments.getInteger(1)));
+                        arguments.size() == 1
+                                ? List.of(arguments.getNumber(0))
+                                : List.of(Types.widenByDigits(arguments.getNumber(0)), arguments.getInteger(1)));
             });
         }
         table.addAlias("TRUNC", "TRUNCATE");

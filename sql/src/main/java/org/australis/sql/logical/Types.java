@@ -145,6 +145,9 @@ public final class Types {
         if (Literals.isNull(value)) {
             return new Expression.Literal(null, target.withNullable(true));
         }
+        if (source.kind() == Kind.REAL && target.kind() == Kind.DECIMAL) {
+            return castValue(widenByDigits(value), target);
+        }
         if (target.isArbitraryDecimal()) {
             return new Expression.Call(ScalarFunction.CAST, List.of(value), DataType.ARBITRARY_DECIMAL);
         }
@@ -164,6 +167,16 @@ public final class Types {
                     "cannot cast " + source + " to " + target + suggestConversion(source, target));
         }
         return new Expression.Call(ScalarFunction.CAST, List.of(value), target.withNullable(true));
+    }
+
+    /**
+     * Converts a REAL to the DOUBLE that has the same shortest decimal form, for an operation that reads those digits: 8.7, not
+     * 8.699999809. A value of another type is unchanged.
+     */
+    public static Expression widenByDigits(Expression value) {
+        return value.type().kind() == Kind.REAL
+                ? castValue(castValue(value, DataType.VARCHAR), DataType.DOUBLE)
+                : value;
     }
 
     private static boolean isConvertible(DataType first, DataType second) {

@@ -16,6 +16,16 @@ public final class Healpix {
     private record Position(double ra, double decl) {}
 
     public static long computeIndex(long order, double ra, double decl) throws EvaluationException {
+        return findCell(order, ra, decl, 3);
+    }
+
+    /** {@code HEALPIX_V1}, which only stored plans contain. */
+    public static long computeIndexV1(long order, double ra, double decl) throws EvaluationException {
+        return findCell(order, ra, decl, -1);
+    }
+
+    /** {@code quadrantMask} wraps a quadrant that rounding has moved beyond RA 360. */
+    private static long findCell(long order, double ra, double decl, long quadrantMask) throws EvaluationException {
         long side = computeSide(order);
         Astronomy.checkPosition(ra, decl);
         double quadrants = Astronomy.wrapLongitude(ra) / 90;
@@ -25,7 +35,8 @@ public final class Healpix {
             long descending = (long) (side * (0.5 + quadrants + 0.75 * height));
             long first = ascending >> order;
             long second = descending >> order;
-            long baseCell = first == second ? first | 4 : first < second ? first : second + 8;
+            long baseCell =
+                    first == second ? first | 4 : first < second ? first & quadrantMask : (second & quadrantMask) + 8;
             return composeIndex(order, baseCell, descending & (side - 1), ~ascending & (side - 1));
         }
         int quadrant = (int) quadrants;
