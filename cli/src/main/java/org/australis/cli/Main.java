@@ -44,6 +44,13 @@ public final class Main {
         if (System.getenv("AUSTRALIS_DEBUG") == null) {
             System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "error");
         }
+        for (int index = 0; index < arguments.length; index++) {
+            if (arguments[index].contains("\uFFFD")) {
+                System.err.println("error: argument " + (index + 1) + " has bytes that are not valid in the encoding "
+                        + System.getProperty("native.encoding") + "; set LC_ALL to its locale");
+                System.exit(CommandLine.ExitCode.USAGE);
+            }
+        }
         // Unlike System.out, this writer is UTF-8 in every locale, and its checkError detects a closed pipe.
         PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
         CommandLine commandLine = createCommandLine(arguments).setOut(output);
