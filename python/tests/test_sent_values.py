@@ -92,3 +92,12 @@ def test_consumed_iterator_loads_no_empty_reference_table(client: Client) -> Non
         client.load_reference_table("iterated", rows)
     with pytest.raises(AustralisError, match="consumed"):
         client.load_reference_table("iterated", rows)
+
+
+def test_reference_table_is_reloaded_in_any_order(client: Client) -> None:
+    client.execute_sql("CREATE REFERENCE TABLE reordered (id BIGINT)")
+    rows = [{"id": 2}, {"id": None}, {"id": 1}]
+    client.load_reference_table("reordered", pd.DataFrame(rows))
+    client.load_reference_table("reordered", pd.DataFrame(rows[::-1]))
+    with pytest.raises(AustralisError, match="other rows"):
+        client.load_reference_table("reordered", [{"id": 2}, {"id": 0}, {"id": 1}])

@@ -46,6 +46,8 @@ CAST(-1.25 AS DECIMAL(30, 2))                | DOUBLE         | -1.25
 CAST(4294967295 AS UINTEGER)                 | BIGINT         | 4294967295
 CAST(18446744073709551615 AS UBIGINT)        | VARCHAR        | 18446744073709551615
 CAST(14.2 AS FLOAT)                          | REAL           | 14.2
+CAST('1.0000000596046448' AS DOUBLE)         | REAL           | 1.0000001
+CAST(14.2 AS FLOAT)                          | DOUBLE         | 14.199999809265137
 CAST('NaN' AS DOUBLE)                        | DOUBLE         | NaN
 CAST(7 AS DOUBLE)                            | INT            | 7
 CAST(-9999 AS DOUBLE)                        | DOUBLE         | ""

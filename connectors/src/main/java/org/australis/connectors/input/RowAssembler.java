@@ -57,7 +57,12 @@ final class RowAssembler {
     /** Has the same effect as {@link #appendText} with the text form of {@code value}. */
     void appendObject(int field, @Nullable Object value) {
         ColumnBuilder column = values[field];
-        if (value == null || column == null || texts[field] != null || types[field].kind() == DataType.Kind.VARCHAR) {
+        // A double at the midpoint of two REALs rounds differently from its text.
+        if (value == null
+                || column == null
+                || texts[field] != null
+                || types[field].kind() == DataType.Kind.VARCHAR
+                || types[field].kind() == DataType.Kind.REAL) {
             appendText(field, value == null ? null : Values.formatObject(value));
         } else {
             Values.appendObject(column, types[field], value);

@@ -1,8 +1,8 @@
 package org.australis.node.admin;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
@@ -10,6 +10,7 @@ import org.australis.core.AustralisException.Code;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.BatchCodec;
 import org.australis.core.batch.Column;
+import org.australis.core.batch.RowOrder;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
@@ -42,7 +43,7 @@ final class ReferenceTableLoader {
         ReferenceTableEntry loaded = draft.getSnapshot().find(ReferenceTableEntry.KIND, name);
         if (loaded == null) {
             draft.putEntry(ReferenceTableEntry.KIND, name, new ReferenceTableEntry(name, request.batch()));
-        } else if (!Arrays.equals(loaded.batch(), request.batch())) {
+        } else if (!haveEqualRows(BatchCodec.decode(loaded.batch()), rows)) {
             throw new AustralisException(
                     Code.CONFLICT,
                     "reference table '" + name
@@ -50,6 +51,14 @@ final class ReferenceTableLoader {
         }
         return new SqlResponse(
                 List.of(StatementResults.createMessage("loaded " + rows.rowCount() + " rows into " + name)));
+    }
+
+    private static boolean haveEqualRows(Batch first, Batch second) {
+        Batch left = RowOrder.sort(first);
+        Batch right = RowOrder.sort(second);
+        return left.rowCount() == right.rowCount()
+                && IntStream.range(0, left.rowCount())
+                        .allMatch(row -> RowOrder.compareRows(left, row, right, row) == 0);
     }
 
     private static void validateRows(Batch rows, TableDefinition definition) {
