@@ -13,6 +13,9 @@ begin with the stored one and to equal an offline run. It and `test_released_dat
 `confirmed` per alert, across both versions, including alerts that were tentative at the stop. Event times are in 2020, and
 `cluster up` creates new ports and tokens.
 
+The archive of cc10a336 also has a failed query, and a log with a stream that the catalog refused. The test replaces that query and adds
+streams to both logs. Only a release up to cc10a336 logs a refused stream, and only if a query reads the table.
+
 ## Proving that checkpoints are restored
 
 A node that cannot read a checkpoint discards it and recomputes from the ingest logs, so equal results prove nothing.

@@ -11,6 +11,8 @@ It takes about four minutes. The archive has these entries:
     offline.sql  The script for `australis run` whose results equal the final records.
     records/     The stable record of each query at the time of the stop.
     alerts/      The Java and Python states of the query `bright_rows`, and the changes that each has delivered.
+    failed.csv   The record of the failed query `pairs`. A log of its table `bursts` has a refused stream.
+                 Not in b29907f.
 
 The ingest logs of `detections` are trimmed past the start of the open state, so only a restored checkpoint gives the
 correct results. The logs of `notices` are complete, and include a sealed chunk.
@@ -96,6 +98,14 @@ QUERIES = {
 }
 REPLACED_QUERY = """QUERY replaced AS SELECT window_end, {version} AS version, COUNT(*) AS row_count
     FROM TABLE(TUMBLE(TABLE detections, DESCRIPTOR(ts), INTERVAL '10' SECOND)) GROUP BY window_start, window_end"""
+BURST_SCHEMA = """
+CREATE TABLE bursts (ts TIMESTAMP(6) NOT NULL, n BIGINT);
+CREATE STREAM 'first' INTO bursts WITH (region = 'r02');
+CREATE STREAM 'second' INTO bursts WITH (region = 'r03');
+"""
+FAILING_QUERY = "CREATE QUERY pairs AS SELECT a.n, b.n AS partner FROM bursts a JOIN bursts b ON b.ts = a.ts"
+BURST_MS = 10_000
+BURST_ROW_COUNT = 6000
 
 Row = dict[str, object]
 
@@ -185,6 +195,42 @@ class Generator:
         (self.directory / "offline.sql").write_text(
             SCHEMA + queries + "CREATE " + REPLACED_QUERY.format(version=version)
         )
+
+    def create_refused_stream(self) -> None:
+        """Creates one name in two regions at once, so that both logs have it and the catalog refuses one."""
+        with self.australis.connect(self.cluster_directory, token=self.read_admin_token()) as client:
+            client.execute_sql(BURST_SCHEMA + FAILING_QUERY)
+            for stream in ("first", "second"):
+                client.open_writer("bursts", stream).send_boundary(format_time(0))
+            time.sleep(3)
+            statement = "CREATE STREAM 'duplicate' INTO bursts WITH (region = '{}')"
+            with ThreadPoolExecutor() as executor:
+                results = [executor.submit(client.execute_sql, statement.format(name)) for name in ("r02", "r03")]
+        if sum(result.exception() is None for result in results) != 1:
+            raise RuntimeError("expected one of the two statements to be refused")
+        for region in ("r02", "r03"):
+            chunks = self.cluster_directory.glob(f"nodes/*/ingest/bursts@{region}/*/log/*.log")
+            if not any(b"duplicate" in chunk.read_bytes() for chunk in chunks):
+                raise RuntimeError(f"the log of {region} lacks the stream 'duplicate'; the statements did not overlap")
+
+    def create_failed_query(self) -> None:
+        """The pairs of the last timestamp exceed every memory quota."""
+        self.run_command(
+            "sql", "-e", "ALTER STREAM 'duplicate' INTO bursts CLOSE; ALTER STREAM 'second' INTO bursts CLOSE"
+        )
+        with self.australis.connect(self.cluster_directory) as client:
+            writer = client.open_writer("bursts", "first")
+            rows = [{"ts": format_time(ms), "n": ms // 1000} for ms in range(0, BURST_MS, 1000)]
+            writer.send_rows(rows, until=format_time(BURST_MS))
+            time.sleep(2 * CHECKPOINT_INTERVAL_SECONDS)
+            self.run_command("export", "pairs", "--output", self.directory / "failed.csv")
+            rows = [{"ts": format_time(BURST_MS), "n": n} for n in range(BURST_ROW_COUNT)]
+            writer.send_rows(rows, until=format_time(BURST_MS + 1))
+        command = self.build_command("sql", "-e", "SHOW QUERIES")
+        wait_until(lambda: b"failed" in subprocess.check_output(command), "the query 'pairs' has failed")
+
+    def read_admin_token(self) -> str:
+        return (self.cluster_directory / "admin.token").read_text().strip()
 
     def send_committed_rows(self) -> None:
         with self.australis.connect(self.cluster_directory) as client:
@@ -277,6 +323,8 @@ def main(checkout: Path, archive: Path) -> None:
         generator.run_command("cluster", "up", "--regions", "3", "--nodes-per-region", "1", "--wan", "off")
         try:
             generator.create_queries()
+            generator.create_refused_stream()
+            generator.create_failed_query()
             generator.send_committed_rows()
             generator.wait_for_checkpoints()
             generator.stop_cluster_during_ingest()

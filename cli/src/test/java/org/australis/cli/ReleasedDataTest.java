@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.australis.lab.cluster.LocalCluster;
 import org.australis.lab.cluster.LocalClusterOptions;
 import org.australis.lab.wan.WanProfile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,32 @@ class ReleasedDataTest {
                     .hasSameSizeAs(Files.readAllLines(directory.resolve("input/notices.csv")));
             assertThat(readRecord("names")).containsOnly("name", "PSR 1", "PSR 4", "PSR 6");
             assertEachAlertTriggersOnce();
+        }
+    }
+
+    @Test
+    void continuesAFailedQueryAndALogWithARefusedStream() throws IOException {
+        extractArchive(ARCHIVE_DIRECTORY.resolve("cc10a336.zip"));
+        try (var _ = LocalCluster.start(directory.resolve("cluster"), new LocalClusterOptions(3, 1, WanProfile.OFF))) {
+            assertThat(runCommand("sql", "-e", "SHOW QUERIES").assertSuccess().output())
+                    .containsPattern("pairs.*failed");
+            runCommand("sql", "-e", """
+                    CREATE OR REPLACE QUERY pairs AS SELECT n, n AS partner FROM bursts WHERE n >= 5999;
+                    CREATE STREAM 'r02' INTO bursts WITH (region = 'r02');
+                    CREATE STREAM 'r03' INTO bursts WITH (region = 'r03')""").assertSuccess();
+            for (String stream : List.of("r02", "r03")) {
+                CommandResult.runWithInput(
+                                "ts,n\n2020-01-01 00:01:00,70" + stream.substring(1) + "\n",
+                                appendClusterOption("ingest", "bursts", "--stream", stream, "--close"))
+                        .assertSuccess();
+            }
+            runCommand("sql", "-e", "ALTER STREAM 'first' INTO bursts CLOSE").assertSuccess();
+
+            assertThat(readRecord("pairs"))
+                    .containsExactlyElementsOf(Stream.concat(
+                                    Files.readAllLines(directory.resolve("failed.csv")).stream(),
+                                    Stream.of("5999,5999", "7002,7002", "7003,7003"))
+                            .toList());
         }
     }
 
