@@ -224,6 +224,11 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
                 : missingBySpan.computeIfAbsent(new Span(from, to), this::findMissing);
     }
 
+    /** See {@link PartitionView#findReadableTime}. */
+    long findReadableTime(long from) {
+        return view.findReadableTime(from);
+    }
+
     /** See {@link PartitionView#prefetchIndexes}. */
     CompletableFuture<Void> prefetchIndexes(long from, long to, int rowCount) {
         return view.prefetchIndexes(from, to, rowCount);
@@ -235,11 +240,11 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     }
 
     private Batch readRows(long from, long to) {
-        if (from < view.getRetainedFrom()) {
+        if (from < findReadableTime(from)) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
                     "this member of " + key.partition() + " has no rows before "
-                            + Timestamps.format(view.getRetainedFrom()));
+                            + Timestamps.format(findReadableTime(from)));
         }
         return from < key.rowsEnd() ? view.read(from, Math.min(to, key.rowsEnd())) : Batch.EMPTY;
     }

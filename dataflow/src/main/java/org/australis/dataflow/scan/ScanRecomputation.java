@@ -92,15 +92,16 @@ final class ScanRecomputation implements FeedProvider.Transfer {
     /** Returns false after sending output from {@code buckets}, or ending the answer. It then stays busy, so it is not queued again. */
     boolean needsStep(RecomputedBuckets<RunningScan> buckets) {
         ScanInput input = scan.getInput();
+        long readableTime = input.findReadableTime(lane.getCursor());
         Segment stored = buckets.findSegment(scan, output, lane.getOutputFrontier());
         if (scan.isClosed() || !session.isOpen()) {
             session.close();
         } else if (lane.getOutputFrontier() >= end) {
             session.send(new FeedMessage.FetchDone()::write);
             isDone = true;
-        } else if (lane.getCursor() < input.getRetainedFrom()) {
+        } else if (lane.getCursor() < readableTime) {
             session.send(new FeedMessage.Trimmed(
-                    Timestamps.add(input.getRetainedFrom(), program.lookback()), scan.isHistoryComplete())::write);
+                    Timestamps.add(readableTime, program.lookback()), scan.isHistoryComplete())::write);
         } else if (stored != null) {
             lane.skipOutputTo(stored.to());
             sendSegment(stored);
