@@ -13,4 +13,5 @@ Rejected: refusing the row (gaps are legal), keeping all rows for a retention of
 ignoring the newest row (two wrong rows defeat it). Cost: rows before a gap longer than the retention stay for up to one more
 retention after each restart.
 
-**Test.** `HistoryRetentionTest.wrongYearExpiresNothingBeforeTheRetentionHasPassed`.
+**Test.** `HistoryRetentionTest.wrongYearExpiresNothingBeforeTheRetentionHasPassed`. `TemporalJoinTest` relied on a boundary
+alone to expire a reading; it now sends a later reading too, and keeps its assertions.

@@ -2,6 +2,7 @@ package org.australis.ingest;
 
 import java.util.function.LongConsumer;
 import org.australis.core.io.Clock;
+import org.australis.core.schema.ClockSkew;
 import org.australis.core.time.Span;
 import org.australis.core.time.Timestamps;
 
@@ -11,15 +12,13 @@ import org.australis.core.time.Timestamps;
  *
  * <ul>
  *   <li>to half a retention after a row in the older half of the span that the frontier would retain,
- *   <li>as fast as real time, and
+ *   <li>as fast as real time, or to a frontier that is within the default clock skew of it, and
  *   <li>to a frontier that was observed a whole retention of real time ago.
  * </ul>
  *
  * Nothing is stored, so a restart can only delay expiry.
  */
 public final class RetentionHorizon {
-    /** A search reads rows, so none is made for a lag of less than the retention divided by this. */
-    private static final int SEARCH_LAG_DIVISOR = 256;
 
     /** The stored rows. */
     public interface RowTimes {
@@ -60,7 +59,9 @@ public final class RetentionHorizon {
             pendingTime = maxTime;
             pendingSinceNanos = now;
         }
-        if (time < Timestamps.subtract(maxTime, retentionNanos / SEARCH_LAG_DIVISOR)) {
+        if (maxTime <= ClockSkew.DEFAULT.computeLimit(time)) {
+            time = maxTime;
+        } else {
             long halfNanos = retentionNanos / 2;
             rows.findRowTime(
                     new Span(Timestamps.subtract(maxTime, retentionNanos), Timestamps.subtract(maxTime, halfNanos)),

@@ -5,6 +5,7 @@ import static org.australis.core.time.Timestamps.SECOND;
 
 import java.util.List;
 import org.australis.catalog.metadata.TrimLimitEntry;
+import org.australis.core.io.Capacities;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.feed.FeedState;
@@ -83,11 +84,14 @@ class TemporalJoinTest {
 
     @Test
     void versionThatIsOlderThanTheRetainedReadingsSurvivesEmptyDisks() {
-        ScriptedCluster script = startCluster(4);
+        // Each entry has its own chunk, so the first reading is trimmed alone.
+        ScriptedCluster script =
+                startCluster(4, Capacities.DEFAULT.withDiskSizes(1, Capacities.DEFAULT.spoolQuotaBytes()));
         script.commitSegment(2, 0, 3 * MONTH_SECONDS, new Reading(1, 7), new Reading(2 * MONTH_SECONDS, 8));
         script.commitSegment(1, 0, 10, new Reading(5, 0));
         script.world.runFor(60 * SECOND);
-        script.commitSegment(1, 10, MONTH_SECONDS);
+        // A boundary alone expires nothing, so a reading lies in the older half of the 7 days that are retained.
+        script.commitSegment(1, 10, MONTH_SECONDS, new Reading(MONTH_SECONDS - 4 * 24 * 3600, 0));
         RecordReader reader = script.createQuery(QUERY, "start = 'latest'", SELECT);
 
         long second = MONTH_SECONDS;
@@ -109,7 +113,12 @@ class TemporalJoinTest {
     }
 
     private static ScriptedCluster startCluster(long seed) {
-        ScriptedCluster script = ScriptedCluster.startWithStreams(seed, 1);
+        return startCluster(seed, Capacities.DEFAULT);
+    }
+
+    private static ScriptedCluster startCluster(long seed, Capacities capacities) {
+        ScriptedCluster script = new ScriptedCluster(seed, new Topology(3, 2, 1), capacities, "");
+        script.createStream(ScriptedCluster.READINGS, 1);
         script.cluster.executeSql("CREATE TABLE catalogue (ts TIMESTAMP(6), stream_id INT PRIMARY KEY, amount DOUBLE)");
         script.createStream("catalogue", 2);
         return script;
