@@ -1,6 +1,7 @@
 package org.australis.dataflow;
 
 import java.util.List;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.lane.Lane;
@@ -13,31 +14,30 @@ import org.australis.dataflow.lane.Lane;
  * @param retainedFrom for each output, the start of the log that belongs to this checkpoint
  * @param state empty if the query is dropped or has reached its replacement, so that nothing may be computed after {@code cursor}
  */
-record Checkpoint(long cursor, long digest, List<Long> retainedFrom, byte[] state) {
+record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedBytes state) {
     static Checkpoint capture(Lane lane, boolean isFinished, OutputDigest digest, List<Long> retainedFrom) {
-        WireWriter state = new WireWriter();
+        WireWriter state = WireWriter.createChunked(0);
         if (!isFinished) {
             lane.getPipeline().writeCheckpoint(state);
         }
-        return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toByteArray());
+        return new Checkpoint(lane.getCursor(), digest.getValue(), retainedFrom, state.toChunks());
     }
 
     Checkpoint withRetainedFrom(List<Long> newRetainedFrom) {
         return new Checkpoint(cursor, digest, newRetainedFrom, state);
     }
 
-    byte[] encode() {
-        WireWriter writer = new WireWriter(state.length + 32 + Long.BYTES * retainedFrom.size());
+    ChunkedBytes encode() {
+        WireWriter writer = WireWriter.createChunked(0);
         writer.writeLong(cursor);
         writer.writeLong(digest);
         writer.writeList(retainedFrom, WireWriter::writeLong);
-        writer.writeBytes(state);
-        return writer.toByteArray();
+        writer.writeChunks(state);
+        return writer.toChunks();
     }
 
-    static Checkpoint decode(byte[] bytes) {
-        WireReader reader = new WireReader(bytes);
+    static Checkpoint decode(WireReader reader) {
         return new Checkpoint(
-                reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), reader.readBytes());
+                reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), reader.readChunks());
     }
 }

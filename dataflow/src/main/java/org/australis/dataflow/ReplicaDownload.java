@@ -35,7 +35,7 @@ final class ReplicaDownload implements SessionHandler {
     private final ReplicaUpload.Request request;
     private final long startNanos;
     private final Session session;
-    private final WireWriter checkpointBytes = new WireWriter();
+    private final WireWriter checkpointBytes = WireWriter.createChunked(0);
     private State state = State.RUNNING;
     private @Nullable Checkpoint checkpoint;
     private int outputIndex;
@@ -94,7 +94,7 @@ final class ReplicaDownload implements SessionHandler {
         if (totalByteCount == 0) {
             finish(State.DONE);
         } else if (checkpointBytes.size() >= totalByteCount) {
-            checkpoint = Checkpoint.decode(checkpointBytes.toByteArray());
+            checkpoint = Checkpoint.decode(new WireReader(checkpointBytes.toChunks()));
             for (int index = 0; index < outputs.size(); index++) {
                 outputs.get(index).skipTo(checkpoint.retainedFrom().get(index));
             }

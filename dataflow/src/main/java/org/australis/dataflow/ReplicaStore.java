@@ -10,6 +10,8 @@ import org.australis.core.storage.FileFormat;
 import org.australis.core.storage.FileFormats;
 import org.australis.core.storage.SnapshotFile;
 import org.australis.core.time.Timestamps;
+import org.australis.core.wire.ChunkedBytes;
+import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.feed.Feed;
 import org.jspecify.annotations.Nullable;
@@ -90,7 +92,7 @@ final class ReplicaStore {
                                 end,
                                 0,
                                 outputs.stream().map(Feed::getRetainedFrom).toList(),
-                                new byte[0]))
+                                ChunkedBytes.EMPTY))
                 .thenRun(() -> savedOutputEnd = end);
     }
 
@@ -118,7 +120,7 @@ final class ReplicaStore {
     }
 
     private CompletableFuture<Boolean> writeAfterOutputs(SnapshotFile file, Checkpoint checkpoint) {
-        byte[] bytes = checkpoint.encode();
+        ChunkedBytes bytes = checkpoint.encode();
         return CompletableFuture.allOf(outputs.stream().map(Feed::sync).toArray(CompletableFuture[]::new))
                 .thenCompose(_ -> {
                     CompletableFuture<Boolean> written = new CompletableFuture<>();
@@ -130,8 +132,8 @@ final class ReplicaStore {
     }
 
     private static @Nullable Checkpoint readCheckpoint(SnapshotFile file) {
-        byte[] bytes = file.read();
-        return bytes == null ? null : Checkpoint.decode(bytes);
+        ChunkedBytes bytes = file.readChunks();
+        return bytes == null ? null : Checkpoint.decode(new WireReader(bytes));
     }
 
     /** Returns null if {@code file} is missing or damaged. */

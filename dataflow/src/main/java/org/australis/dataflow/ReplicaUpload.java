@@ -1,9 +1,9 @@
 package org.australis.dataflow;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.australis.core.io.Scheduler;
+import org.australis.core.wire.ChunkedBytes;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.exchange.BacklogSender;
@@ -71,7 +71,7 @@ final class ReplicaUpload implements SessionHandler {
 
     private void sendState(Session session, StageReplica replica, Request request, @Nullable Checkpoint checkpoint) {
         ArrayDeque<BacklogSender.Cursor> cursors = new ArrayDeque<>();
-        cursors.add(openCheckpointCursor(checkpoint == null ? new byte[0] : checkpoint.encode()));
+        cursors.add(openCheckpointCursor(checkpoint == null ? ChunkedBytes.EMPTY : checkpoint.encode()));
         for (int output = 0;
                 checkpoint != null && output < checkpoint.retainedFrom().size();
                 output++) {
@@ -105,16 +105,15 @@ final class ReplicaUpload implements SessionHandler {
     }
 
     /** Each message has the checkpoint's total size and its next part. A size of 0 means that the state is not ahead. */
-    private BacklogSender.Cursor openCheckpointCursor(byte[] bytes) {
-        ByteBuffer remaining = ByteBuffer.wrap(bytes);
+    private BacklogSender.Cursor openCheckpointCursor(ChunkedBytes bytes) {
+        WireReader remaining = new WireReader(bytes);
         return session -> {
-            byte[] part = new byte[Math.min(remaining.remaining(), partBytes)];
-            remaining.get(part);
+            byte[] part = remaining.readRaw(Math.min(remaining.remaining(), partBytes));
             session.send(writer -> {
-                writer.writeVarLong(bytes.length);
+                writer.writeVarLong(bytes.getSize());
                 writer.writeBytes(part);
             });
-            return remaining.hasRemaining();
+            return remaining.remaining() > 0;
         };
     }
 

@@ -618,7 +618,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
             return Lane.createEmpty(program, program.start());
         }
         // The node's copy of the catalog may not show yet that the query has ended.
-        isFinished |= checkpoint.state().length == 0;
+        isFinished |= checkpoint.state().getSize() == 0;
         if (!isFinished && !restoresState) {
             Lane lane = Lane.createEmpty(program, checkpoint.cursor());
             lane.discardState();

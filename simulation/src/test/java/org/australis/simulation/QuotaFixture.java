@@ -2,6 +2,7 @@ package org.australis.simulation;
 
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.australis.core.io.Capacities;
 import org.australis.simulation.ScriptedCluster.Reading;
@@ -57,7 +58,11 @@ final class QuotaFixture {
 
     /** Returns the most heap that any node holds. */
     long estimateMaxHeapBytes() {
-        return script.listNodeNames().stream()
+        return estimateMaxHeapBytes(script.listNodeNames());
+    }
+
+    long estimateMaxHeapBytes(List<String> nodeNames) {
+        return nodeNames.stream()
                 .mapToLong(node -> HeapEstimator.estimateBytes(script.cluster.getNode(node)).values().stream()
                         .mapToLong(Long::longValue)
                         .sum())

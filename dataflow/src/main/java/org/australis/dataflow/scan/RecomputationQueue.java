@@ -43,12 +43,18 @@ final class RecomputationQueue {
     /** Precedes the next block. */
     private @Nullable CompletableFuture<Void> indexPrefetch;
 
+    private final RecomputationMemory memory;
+
+    /** The steps that wait until other recomputations have released memory. */
+    private final List<Entry> deferredEntries = new ArrayList<>();
+
     private long nextSequence;
     private int runningStepCount;
     private boolean dispatchScheduled;
 
     RecomputationQueue(Scheduler scheduler, ReplayGate gate, Capacities capacities) {
         this.gate = gate;
+        memory = new RecomputationMemory(capacities.heapBytes() / 8);
         buckets = new RecomputedBuckets<>(capacities.heapBytes() / HEAP_BYTES_PER_CACHE_BYTE);
         // Each block costs a few turns of the event loop, but larger ones outlive a young collection and are promoted.
         blockRowCount = capacities.stepRowCount() * 5 / 2;
@@ -61,8 +67,14 @@ final class RecomputationQueue {
         scheduleDispatch();
     }
 
-    /** Frees the blocks if no recomputation is running. */
+    /** Retries the deferred steps, and frees the blocks if no recomputation is running. */
     void releaseBlocks() {
+        memory.removeClosedRecomputations();
+        if (!deferredEntries.isEmpty()) {
+            entries.addAll(deferredEntries);
+            deferredEntries.clear();
+            scheduleDispatch();
+        }
         buckets.removeClosedScans(RunningScan::isClosed);
         if (entries.isEmpty()) {
             stepCounts.values().removeIf(count -> count == 0);
@@ -84,8 +96,7 @@ final class RecomputationQueue {
             List<Entry> waiters = waitersByScan.get(entry.recomputation().getScan());
             if (waiters != null) {
                 waiters.add(entry);
-            } else if (entry.recomputation().needsStep(buckets)
-                    && !tryStartStep(entry.recomputation(), entry.position())) {
+            } else if (entry.recomputation().needsStep(buckets) && !tryStartOrDeferStep(entry)) {
                 entries.add(entry);
                 return;
             }
@@ -96,6 +107,19 @@ final class RecomputationQueue {
     }
 
     /** Returns false if the step must wait for running work, whose end dispatches again. */
+    private boolean tryStartOrDeferStep(Entry entry) {
+        if (memory.isFull()) {
+            if (runningStepCount > 0) {
+                return false;
+            }
+            if (!memory.hasLargestState(entry.recomputation())) {
+                deferredEntries.add(entry);
+                return true;
+            }
+        }
+        return tryStartStep(entry.recomputation(), entry.position());
+    }
+
     private boolean tryStartStep(ScanRecomputation recomputation, long position) {
         if (runningStepCount == MAX_RUNNING_STEP_COUNT) {
             return false;
@@ -107,6 +131,7 @@ final class RecomputationQueue {
 
             recomputation.startStep(input, Timestamps.END, _ -> {
                 runningStepCount--;
+                memory.recordState(recomputation, 0);
                 scheduleDispatch();
             });
             runningStepCount++;
@@ -120,6 +145,7 @@ final class RecomputationQueue {
         RunningScan scan = recomputation.getScan();
         recomputation.startStep(block, stableEnd, segments -> {
             runningStepCount--;
+            memory.recordState(recomputation, 0);
             stepCounts.merge(block, -1, Integer::sum);
             List<Entry> waiters = waitersByScan.remove(scan);
             if (waiters != null) {
@@ -131,6 +157,7 @@ final class RecomputationQueue {
             scheduleDispatch();
         });
         runningStepCount++;
+        memory.recordState(recomputation, block.getRows().join().estimateBytes());
         stepCounts.merge(block, 1, Integer::sum);
         waitersByScan.put(scan, new ArrayList<>());
         return true;

@@ -81,6 +81,14 @@ final class ScanRecomputation implements FeedProvider.Transfer {
         return true;
     }
 
+    long getStateBytes() {
+        return lane.getStateBytes();
+    }
+
+    boolean isOpen() {
+        return session.isOpen();
+    }
+
     RunningScan getScan() {
         return scan;
     }

@@ -5,21 +5,29 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
+import org.australis.core.io.Scheduler;
 
 /** The most recently used batches, up to a total size. Idle ones expire, so that few survive a young collection. */
 final class BatchCache<K> {
     private static final long ENTRY_OVERHEAD_BYTES = 1024;
 
+    /** What a cache may retain while nothing is loaded. A node can have thousands of idle partitions. */
+    private static final long MAX_IDLE_BYTES = 64 << 10;
+
     private record Entry(Batch batch, long lastUseNanos) {}
 
     private final LinkedHashMap<K, Entry> batches = new LinkedHashMap<>(16, 0.75f, true);
     private final Clock clock;
+    private final Scheduler scheduler;
     private final long maxBytes;
     private final long idleTimeoutNanos;
     private long byteCount;
+    private boolean isExpiryScheduled;
 
-    BatchCache(Clock clock, long maxBytes, long idleTimeoutNanos) {
-        this.clock = clock;
+    BatchCache(Environment environment, long maxBytes, long idleTimeoutNanos) {
+        clock = environment.clock();
+        scheduler = environment.scheduler();
         this.maxBytes = maxBytes;
         this.idleTimeoutNanos = idleTimeoutNanos;
     }
@@ -32,13 +40,30 @@ final class BatchCache<K> {
         if (cached == null) {
             byteCount += computeWeight(batch);
             // The newest batch stays whatever its size, since the next call probably needs it too.
-            while (batches.size() > 1
-                    && (byteCount > maxBytes
-                            || now - batches.firstEntry().getValue().lastUseNanos() > idleTimeoutNanos)) {
-                byteCount -= computeWeight(batches.pollFirstEntry().getValue().batch());
-            }
+            evictBatches(1);
+            scheduleExpiry();
         }
         return batch;
+    }
+
+    private void scheduleExpiry() {
+        if (!isExpiryScheduled && byteCount - ENTRY_OVERHEAD_BYTES * batches.size() > MAX_IDLE_BYTES) {
+            isExpiryScheduled = true;
+            scheduler.schedule(idleTimeoutNanos, () -> {
+                isExpiryScheduled = false;
+                evictBatches(0);
+                scheduleExpiry();
+            });
+        }
+    }
+
+    private void evictBatches(int minBatchCount) {
+        long now = clock.monotonicNanos();
+        while (batches.size() > minBatchCount
+                && (byteCount > maxBytes
+                        || now - batches.firstEntry().getValue().lastUseNanos() > idleTimeoutNanos)) {
+            byteCount -= computeWeight(batches.pollFirstEntry().getValue().batch());
+        }
     }
 
     void removeIf(Predicate<K> condition) {

@@ -68,7 +68,7 @@ public final class MemberView implements PartitionView {
         scheduler = environment.scheduler();
         intactSpans = new IntactSpans(store, scheduler);
         sourceTimeoutNanos = 5 * environment.timeouts().heartbeatIntervalNanos();
-        readResults = new BatchCache<>(clock, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
+        readResults = new BatchCache<>(environment, RESULT_CACHE_BYTES, RESULT_IDLE_TIMEOUT_NANOS);
     }
 
     @Override

@@ -25,8 +25,7 @@ final class OfferLog {
 
     OfferLog(Environment environment, String path, long maxChunkBytes) {
         environment.storage().delete(path);
-        rows = new RowLog(
-                environment.clock(), new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING, null));
+        rows = new RowLog(environment, new EntryLog(environment, path, maxChunkBytes, 0, Timestamps.BEGINNING, null));
     }
 
     boolean isEmpty() {

@@ -64,7 +64,7 @@ public final class PartitionStore {
                 committed.getLastIndex(),
                 committed.getRowsEnd(),
                 directory);
-        rows = new RowLog(environment.clock(), log);
+        rows = new RowLog(environment, log);
         trimmedDigests = new TrimmedDigests(environment.storage(), directory + "/digests", log);
         try {
             logged = replayUncommittedEntries();

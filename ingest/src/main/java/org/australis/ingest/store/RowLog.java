@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
-import org.australis.core.io.Clock;
+import org.australis.core.io.Environment;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.EntryLog;
@@ -20,8 +20,8 @@ final class RowLog {
     private final EntryLog log;
     private final BatchCache<Long> batchesByIndex;
 
-    RowLog(Clock clock, EntryLog log) {
-        batchesByIndex = new BatchCache<>(clock, CACHE_BYTES, IDLE_TIMEOUT_NANOS);
+    RowLog(Environment environment, EntryLog log) {
+        batchesByIndex = new BatchCache<>(environment, CACHE_BYTES, IDLE_TIMEOUT_NANOS);
         this.log = log;
     }
 

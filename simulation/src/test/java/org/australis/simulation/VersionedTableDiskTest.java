@@ -1,0 +1,72 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.Collections;
+import org.australis.simulation.ScriptedCluster.Reading;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The disk space of a versioned table, and of a join that waits for it. */
+class VersionedTableDiskTest {
+    private static final int CATALOGUE_STREAM = 3;
+    private static final int ROWS_PER_SECOND = 2000;
+
+    private final QuotaFixture fixture = new QuotaFixture();
+    private final ScriptedCluster script = fixture.script;
+
+    @BeforeEach
+    void createCatalogue() {
+        script.cluster.executeSql("CREATE TABLE catalogue (ts TIMESTAMP(6), stream_id INT PRIMARY KEY, amount DOUBLE)");
+        script.createStream("catalogue", CATALOGUE_STREAM);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = AssertionError.class)
+    void versionsThatEndedBeforeTheDefaultRetentionAreTrimmed() {
+        for (int second = 0; second < 20; second++) {
+            script.commitSegment(
+                    CATALOGUE_STREAM,
+                    second,
+                    second + 1L,
+                    Collections.nCopies(ROWS_PER_SECOND, new Reading(second, 0)).toArray(Reading[]::new));
+        }
+        long peakBytes = countMaxDiskBytes("ingest/");
+
+        for (long second = 20; second < 60 * 86_400; second += 86_400) {
+            script.commitSegment(CATALOGUE_STREAM, second, second + 86_400, new Reading(second, 0));
+            script.world.runFor(SECOND);
+        }
+
+        assertThat(countMaxDiskBytes("ingest/")).isLessThan(peakBytes / 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K25", withExceptions = AssertionError.class)
+    void joinWithASilentTableKeepsItsSpoolQuota() {
+        script.createQuery(
+                "q",
+                "max_delay = '3s'",
+                "SELECT r.ts FROM (SELECT ts, SIN(amount) AS amount FROM readings) r JOIN catalogue FOR SYSTEM_TIME AS OF r.ts AS c ON r.amount > c.amount");
+        script.commitSegment(CATALOGUE_STREAM, 0, 1, new Reading(0, 7));
+        fixture.sendLiveRows(0, 50, ROWS_PER_SECOND, false);
+        long spoolBytes = countMaxDiskBytes("/spool/");
+
+        fixture.sendLiveRows(50, 150, ROWS_PER_SECOND, false);
+
+        assertThat(countMaxDiskBytes("/spool/")).isLessThan(2 * spoolBytes);
+    }
+
+    private long countMaxDiskBytes(String pathPart) {
+        return script.listNodeNames().stream()
+                .map(node -> script.world.getProcess(node).getDisk())
+                .mapToLong(disk -> disk.listFiles().stream()
+                        .filter(path -> path.contains(pathPart))
+                        .mapToLong(disk::getFileSize)
+                        .sum())
+                .max()
+                .orElseThrow();
+    }
+}
