@@ -36,7 +36,7 @@ record Checkpoint(long cursor, long digest, List<Long> retainedFrom, ChunkedByte
         return writer.toChunks();
     }
 
-    static Checkpoint decode(WireReader reader) {
+    static Checkpoint read(WireReader reader) {
         return new Checkpoint(
                 reader.readLong(), reader.readLong(), reader.readList(WireReader::readLong), reader.readChunks());
     }

@@ -94,7 +94,7 @@ final class ReplicaDownload implements SessionHandler {
         if (totalByteCount == 0) {
             finish(State.DONE);
         } else if (checkpointBytes.size() >= totalByteCount) {
-            checkpoint = Checkpoint.decode(new WireReader(checkpointBytes.toChunks()));
+            checkpoint = Checkpoint.read(new WireReader(checkpointBytes.toChunks()));
             for (int index = 0; index < outputs.size(); index++) {
                 outputs.get(index).skipTo(checkpoint.retainedFrom().get(index));
             }

@@ -133,7 +133,7 @@ final class ReplicaStore {
 
     private static @Nullable Checkpoint readCheckpoint(SnapshotFile file) {
         ChunkedBytes bytes = file.readChunks();
-        return bytes == null ? null : Checkpoint.decode(new WireReader(bytes));
+        return bytes == null ? null : Checkpoint.read(new WireReader(bytes));
     }
 
     /** Returns null if {@code file} is missing or damaged. */

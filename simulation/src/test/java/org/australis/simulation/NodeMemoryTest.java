@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.Column;
 import org.australis.simulation.ScriptedCluster.Reading;
@@ -74,7 +75,6 @@ class NodeMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
     void queriesOfOneReferenceTableFitTheHeapTogether() {
         script.cluster.executeSql("CREATE REFERENCE TABLE amounts (amount DOUBLE NOT NULL)");
         double[] amounts = IntStream.range(0, 200_000).asDoubleStream().toArray();
@@ -93,5 +93,24 @@ class NodeMemoryTest {
         fixture.sendLiveRows(0, 2, 1, false);
 
         assertThat(fixture.estimateMaxHeapBytes()).isLessThan(MAX_HELD_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
+    void queryWhoseKeysGrowWithoutBoundIsRefusedOrKeepsRunning() {
+        RecordReader reader;
+        try {
+            reader = script.createQuery(
+                    "q",
+                    "start = 'earliest'",
+                    "SELECT CHAR_LENGTH(LAG(LPAD(CAST(amount AS VARCHAR), 10000, 'x')) OVER (PARTITION BY amount ORDER BY ts)) AS previous_length FROM readings");
+        } catch (AustralisException refusal) {
+            assertThat(refusal).hasMessageContaining("without bound");
+            return;
+        }
+
+        fixture.sendLiveRows(0, 15, 100, false);
+
+        assertThat(reader.getFailure()).isEmpty();
     }
 }

@@ -1,9 +1,11 @@
 package org.australis.dataflow.deployment;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import java.util.stream.IntStream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.metadata.DrainEntry;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A query's catalog entry, with what is derived from it: its edges, its streams and its compiled programs. */
 public final class DeployedQuery {
+    /** One batch per reference table, by the identity of its catalog entry's bytes, so that queries share its indexes. */
+    private static final Map<Object, Batch> DECODED_TABLES = Collections.synchronizedMap(new WeakHashMap<>());
+
     private static final long MIN_FAILOVER_BOUND_NANOS = 2500 * Timestamps.MILLISECOND;
 
     private final Catalog catalog;
@@ -257,11 +262,9 @@ public final class DeployedQuery {
     private Map<String, Batch> loadReferenceTables() {
         Map<String, Batch> tables = new HashMap<>();
         for (String name : entry.plan().referenceTables()) {
-            tables.put(
-                    name,
-                    BatchCodec.decode(
-                            Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name))
-                                    .batch()));
+            byte[] bytes = Objects.requireNonNull(catalog.getSnapshot().find(ReferenceTableEntry.KIND, name))
+                    .batch();
+            tables.put(name, DECODED_TABLES.computeIfAbsent(bytes, _ -> BatchCodec.decode(bytes)));
         }
         return tables;
     }

@@ -1,7 +1,11 @@
 package org.australis.engine.join;
 
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -18,6 +22,12 @@ import org.australis.engine.stateless.StatelessOperator;
 
 /** Executes {@link PlanNode.ReferenceJoin}. The table is indexed once, as a chunk in which every row has the same time. */
 public final class ReferenceJoinOperator implements StatelessOperator {
+    private record IndexKey(List<Integer> tableKeys, int columnCount) {}
+
+    /** All programs of a process share the index of a table, for as long as any uses it. */
+    private static final Map<Batch, Map<IndexKey, WeakReference<LookupSide.Part>>> INDEXES_BY_TABLE =
+            new WeakHashMap<>();
+
     private final LookupMatcher.Program program;
     private final List<LookupSide.Part> table;
     private final ErrorCounter errors = new ErrorCounter();
@@ -35,8 +45,21 @@ public final class ReferenceJoinOperator implements StatelessOperator {
                 node.input().schema(), node.keys(), node.tableSchema(), node.tableKeys(), node.condition());
         LookupMatcher.Program program =
                 LookupMatcher.Program.compile(node, node.type(), node.keys(), condition, node.limit());
-        List<LookupSide.Part> table = tableRows.isEmpty() ? List.of() : List.of(indexTable(node, tableRows));
+        List<LookupSide.Part> table = tableRows.isEmpty() ? List.of() : List.of(findOrIndexTable(node, tableRows));
         return () -> new ReferenceJoinOperator(program, table);
+    }
+
+    private static synchronized LookupSide.Part findOrIndexTable(PlanNode.ReferenceJoin node, Batch rows) {
+        Map<IndexKey, WeakReference<LookupSide.Part>> indexes =
+                INDEXES_BY_TABLE.computeIfAbsent(rows, _ -> new HashMap<>());
+        IndexKey key = new IndexKey(node.tableKeys(), node.tableSchema().size());
+        WeakReference<LookupSide.Part> reference = indexes.get(key);
+        LookupSide.Part index = reference == null ? null : reference.get();
+        if (index == null) {
+            index = indexTable(node, rows);
+            indexes.put(key, new WeakReference<>(index));
+        }
+        return index;
     }
 
     private static LookupSide.Part indexTable(PlanNode.ReferenceJoin node, Batch rows) {

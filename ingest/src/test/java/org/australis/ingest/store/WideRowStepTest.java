@@ -19,8 +19,10 @@ import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
 import org.australis.testkit.SimulatedWorld;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WideRowStepTest {
     private static final int SEGMENT_ROW_COUNT = 10;
@@ -28,6 +30,16 @@ class WideRowStepTest {
     @ParameterizedTest
     @CsvSource({"1, 40000, 500", "999, 0, 3000"})
     void stepOfWideRowsHasABoundedSize(int textColumnCount, int textLength, int rowCount) {
+        checkSteps(textColumnCount, textLength, rowCount, false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K23", withExceptions = AssertionError.class)
+    void rowsOfOneTimestampAreReadInBoundedMemory() {
+        checkSteps(1, 1_000_000, SEGMENT_ROW_COUNT, true);
+    }
+
+    private static void checkSteps(int textColumnCount, int textLength, int rowCount, boolean hasEqualTimes) {
         List<Field> fields = new ArrayList<>(List.of(new Field("ts", DataType.TIMESTAMP)));
         IntStream.range(0, textColumnCount).forEach(index -> fields.add(new Field("c" + index, DataType.VARCHAR)));
         Schema schema = new Schema(fields);
@@ -42,7 +54,8 @@ class WideRowStepTest {
                 null,
                 PartitionView.NO_ORIGIN);
         for (int from = 0; from < rowCount; from += SEGMENT_ROW_COUNT) {
-            store.append(createSegment(schema, from, "x".repeat(textLength)), null, PartitionView.NO_ORIGIN);
+            store.append(
+                    createSegment(schema, from, "x".repeat(textLength), hasEqualTimes), null, PartitionView.NO_ORIGIN);
         }
 
         int readRowCount = 0;
@@ -56,9 +69,10 @@ class WideRowStepTest {
         assertThat(readRowCount).isEqualTo(rowCount);
     }
 
-    private static EncodedEntry createSegment(Schema schema, long from, String text) {
+    private static EncodedEntry createSegment(Schema schema, long from, String text, boolean hasEqualTimes) {
         BatchBuilder builder = new BatchBuilder(schema, SEGMENT_ROW_COUNT);
-        for (long time = from; time < from + SEGMENT_ROW_COUNT; time++) {
+        for (int row = 0; row < SEGMENT_ROW_COUNT; row++) {
+            long time = hasEqualTimes ? from : from + row;
             builder.getColumn(0).appendLong(time);
             IntStream.range(1, schema.size())
                     .forEach(column -> builder.getColumn(column).appendString(text));

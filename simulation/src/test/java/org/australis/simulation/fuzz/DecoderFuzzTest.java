@@ -40,7 +40,7 @@ class DecoderFuzzTest {
                         .map(method ->
                                 Named.of(method.getOwner().getSimpleName() + "." + method.getName(), method.reflect()))
                         .toList();
-        assertThat(decoders).map(Named::getName).contains("BatchCodec.read", "PeerMessage.read", "Checkpoint.decode");
+        assertThat(decoders).map(Named::getName).contains("BatchCodec.read", "PeerMessage.read", "Checkpoint.read");
         return decoders.stream();
     }
 
