@@ -34,6 +34,7 @@ final class Connector {
     private long nextAttemptTime;
     private long roundTripNanos;
     private long unansweredSinceTime = NEVER;
+    private long refusedSinceTime = NEVER;
 
     Connector(SessionMessenger messenger, Dialer dialer, String nodeName, TrafficClass trafficClass) {
         this.messenger = messenger;
@@ -75,7 +76,7 @@ final class Connector {
 
     /**
      * Advances the search for a tunnel. A paused node accepts a connection and a dead one refuses it, so neither causes a
-     * search. The relay that another link to the node uses is tried at once.
+     * search, except by a client, whose address of the node may be outdated. The relay that another link to the node uses is tried at once.
      */
     void searchRelay(long now) {
         if (searchAttempt != null) {
@@ -92,6 +93,11 @@ final class Connector {
             lastRelayName = relayName;
         } else {
             relayName = isPathDown(now) ? messenger.getRelaySelector().pollRelay(nodeName, now) : null;
+        }
+        if (relayName == null
+                && refusedSinceTime != NEVER
+                && now - refusedSinceTime > timeouts.getRetryIntervalNanos(true)) {
+            relayName = messenger.getRelaySelector().pollRelayAfterRefusal(nodeName, now);
         }
         if (relayName != null) {
             searchAttempt = new Attempt(now, relayName, Path.Kind.RELAYED);
@@ -142,6 +148,7 @@ final class Connector {
         directAttempts.clear();
         abandonSearch();
         unansweredSinceTime = NEVER;
+        refusedSinceTime = NEVER;
         lastRelayName = null;
     }
 
@@ -245,6 +252,7 @@ final class Connector {
             if (relayName == null) {
                 directAttempts.remove(this);
                 unansweredSinceTime = NEVER;
+                refusedSinceTime = Math.min(refusedSinceTime, getTime());
             } else if (kind == Path.Kind.RELAYED) {
                 searchAttempt = null;
             }

@@ -37,6 +37,7 @@ final class RelaySelector {
     private final Map<String, String> regionsByNode = new HashMap<>();
     private final Map<String, List<String>> nodesByRegion = new TreeMap<>();
     private final Map<String, Route> routesByRegion = new HashMap<>();
+    private final Map<String, Route> routesByRefusingNode = new HashMap<>();
 
     RelaySelector(
             String localName,
@@ -70,9 +71,23 @@ final class RelaySelector {
     String pollRelay(String targetName, long now) {
         Route route = getRoute(targetName);
         // The random skip keeps the first dialer of each tick from taking every probe.
-        if (now < route.nextProbeTime || random.nextBoolean()) {
+        return now < route.nextProbeTime || random.nextBoolean() ? null : startProbe(route, targetName, now);
+    }
+
+    /**
+     * Like {@link #pollRelay}, for a target that is down, or that was added or moved after this client read its configuration.
+     * Each target has its own schedule, so one that is down delays no other search. Nodes are restarted for such a change.
+     */
+    @Nullable
+    String pollRelayAfterRefusal(String targetName, long now) {
+        if (regionsByNode.containsKey(localName)) {
             return null;
         }
+        Route route = routesByRefusingNode.computeIfAbsent(targetName, _ -> new Route());
+        return now < route.nextProbeTime ? null : startProbe(route, targetName, now);
+    }
+
+    private @Nullable String startProbe(Route route, String targetName, long now) {
         int doublingCount = Math.min(route.probeCount / PROBES_PER_DOUBLING, MAX_DOUBLING_COUNT);
         route.nextProbeTime = now + (minProbeIntervalNanos << doublingCount);
         List<String> candidates = listCandidates(targetName);
@@ -82,6 +97,7 @@ final class RelaySelector {
     /** Records that the target was reached through {@code relayName}, or directly if that is null. */
     void recordSuccess(String targetName, @Nullable String relayName) {
         Route route = getRoute(targetName);
+        routesByRefusingNode.remove(targetName);
         route.workingRelay = relayName;
         route.probeCount = 0;
         route.nextProbeTime = 0;
