@@ -108,19 +108,24 @@ final class ChainLayout {
         Candidates<String> regions = new Candidates<>(topology.listRegions())
                 .preferMatching(region -> !config.listNodeNames(region).isEmpty());
         if (chains.isEmpty()) {
-            regions.preferMatching(inputRegions::contains);
+            regions.preferMatching(this::hasReachableNode).preferMatching(inputRegions::contains);
         } else {
-            regions.preferLowest(region -> Collections.frequency(homeRegions, region));
+            regions.preferLowest(region -> Collections.frequency(homeRegions, region))
+                    .preferMatching(this::hasReachableNode);
             if (farApart) {
                 regions.preferFarthest(region -> getMinRoundTripNanos(region, homeRegions));
             } else {
                 regions.preferNearest(region -> getMinRoundTripNanos(region, homeRegions));
             }
         }
-        return regions.preferMatching(region -> !unreachableNodes.containsAll(config.listNodeNames(region)))
-                .preferMatching(region -> config.listNodeNames(region).contains(findGroupNode(0, 0, chains.size())))
+        return regions.preferMatching(
+                        region -> config.listNodeNames(region).contains(findGroupNode(0, 0, chains.size())))
                 .preferLowest(this::estimateRegionLoad)
                 .getFirst();
+    }
+
+    private boolean hasReachableNode(String region) {
+        return !unreachableNodes.containsAll(config.listNodeNames(region));
     }
 
     /** Returns the load per node. Chains that need a node per stage gather in the regions that already use that many. */
@@ -138,6 +143,9 @@ final class ChainLayout {
         Candidates<Node> nodes = new Candidates<>(config.nodes())
                 .preferMatching(node -> !replicas.contains(node))
                 .preferLowest(node -> Collections.frequency(replicaRegions, node.region()));
+        if (hasReachableNode(chain.homeRegion)) {
+            nodes.preferMatching(node -> !unreachableNodes.contains(node.name()));
+        }
         if (placement == Placement.SCATTERED) {
             Set<String> producerRegions = listProducerRegions(stage, chains.indexOf(chain));
             nodes.preferMatching(node -> !producerRegions.contains(node.region()));

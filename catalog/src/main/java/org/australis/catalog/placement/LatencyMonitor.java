@@ -50,9 +50,7 @@ public final class LatencyMonitor {
     }
 
     public void start() {
-        if (probe.isMonitorCandidate()) {
-            runRound();
-        }
+        runRound();
     }
 
     private void runRound() {
@@ -83,7 +81,7 @@ public final class LatencyMonitor {
 
     /** Returns the smallest of several round trips, or nothing if the region does not answer. */
     private CompletableFuture<Optional<Long>> measureRegion(String region) {
-        List<String> targets = new ArrayList<>(probe.listMonitorCandidates(region));
+        List<String> targets = new ArrayList<>(endpoint.config().listNodeNames(region));
         if (targets.remove(endpoint.name())) {
             targets.addLast(endpoint.name());
         }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.australis.core.time.Timestamps;
 import org.australis.transport.Endpoint;
 
@@ -29,10 +30,19 @@ final class LostRegionDetector {
         successors.removeFirst();
     }
 
-    /** Probes once, and returns the regions that no probe has reached for the timeout. */
-    CompletableFuture<Set<String>> findLostRegions() {
-        return countSilentSuccessors(0)
-                .thenApply(count -> timer.findExpired(successors.subList(0, count), endpoint.monotonicNanos()));
+    /**
+     * Probes once. Returns the nodes of the regions that no probe has reached for the timeout, and the draining nodes of those that
+     * are silent now.
+     */
+    CompletableFuture<List<String>> findUnmonitoredNodes(Predicate<String> isDraining) {
+        return countSilentSuccessors(0).thenApply(count -> {
+            List<String> silentRegions = successors.subList(0, count);
+            Set<String> lostRegions = timer.findExpired(silentRegions, endpoint.monotonicNanos());
+            return silentRegions.stream()
+                    .flatMap(region -> endpoint.config().listNodeNames(region).stream()
+                            .filter(node -> lostRegions.contains(region) || isDraining.test(node)))
+                    .toList();
+        });
     }
 
     void resetTimers() {
@@ -44,7 +54,7 @@ final class LostRegionDetector {
         if (index == successors.size()) {
             return CompletableFuture.completedFuture(index);
         }
-        return probe.isAnyReachable(probe.listMonitorCandidates(successors.get(index)))
+        return probe.isAnyReachable(endpoint.config().listNodeNames(successors.get(index)))
                 .thenCompose(reachable -> reachable
                         ? CompletableFuture.completedFuture(index)
                         : isMajorityReachable()

@@ -14,31 +14,20 @@ public final class NodeProbe {
     /** Enough to open a connection and make a call across the longest link. */
     public static final long TIMEOUT_NANOS = 1500 * Timestamps.MILLISECOND;
 
-    private static final int MAX_MONITOR_CANDIDATE_COUNT = 3;
-
     private final Endpoint endpoint;
 
     public NodeProbe(Endpoint endpoint) {
         this.endpoint = endpoint;
     }
 
-    /** Returns the nodes that may monitor a region, in order of precedence. */
-    public List<String> listMonitorCandidates(String region) {
-        return endpoint.config().listNodeNames(region).stream()
-                .limit(MAX_MONITOR_CANDIDATE_COUNT)
-                .toList();
-    }
-
-    public boolean isMonitorCandidate() {
-        return listMonitorCandidates(endpoint.region()).contains(endpoint.name());
-    }
-
-    /** Returns whether this candidate is the first live one of its region. Two nodes may briefly both believe so. */
+    /**
+     * Returns whether this node is the first live one of its region. Two nodes may briefly both believe so. The nearest
+     * predecessor is probed first, so that a healthy node is probed by one other.
+     */
     public CompletableFuture<Boolean> isRegionMonitor() {
-        List<String> candidates = listMonitorCandidates(endpoint.region());
-        List<String> predecessors = candidates.subList(0, candidates.indexOf(endpoint.name()));
-        return findUnreachableNodes(predecessors)
-                .thenApply(unreachableNodes -> unreachableNodes.size() == predecessors.size());
+        List<String> nodes = endpoint.config().listNodeNames(endpoint.region());
+        return isAnyReachable(nodes.subList(0, nodes.indexOf(endpoint.name())).reversed())
+                .thenApply(isReachable -> !isReachable);
     }
 
     public CompletableFuture<Set<String>> findUnreachableNodes(List<String> nodeNames) {
@@ -50,14 +39,15 @@ public final class NodeProbe {
                 .thenApply(results -> unreachableNodes);
     }
 
-    /** Probes the nodes one after the other, up to the first that answers. */
+    /** Probes the first node and, if it does not answer, all others at once. */
     CompletableFuture<Boolean> isAnyReachable(List<String> nodeNames) {
         return nodeNames.isEmpty()
                 ? CompletableFuture.completedFuture(false)
                 : probeNode(nodeNames.getFirst())
                         .thenCompose(isReachable -> isReachable
                                 ? CompletableFuture.completedFuture(true)
-                                : isAnyReachable(nodeNames.subList(1, nodeNames.size())));
+                                : findUnreachableNodes(nodeNames.subList(1, nodeNames.size()))
+                                        .thenApply(unreachable -> unreachable.size() < nodeNames.size() - 1));
     }
 
     /** The ping opens a link. If its answer is late, the failure detector decides. */

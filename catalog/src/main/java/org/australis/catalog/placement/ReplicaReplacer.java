@@ -52,7 +52,7 @@ public final class ReplicaReplacer {
     }
 
     public void start() {
-        if (probe.isMonitorCandidate() && endpoint.config().nodes().size() > 1) {
+        if (endpoint.config().nodes().size() > 1) {
             scheduleRound();
         }
     }
@@ -75,23 +75,20 @@ public final class ReplicaReplacer {
                 return CompletableFuture.completedFuture(false);
             }
             return lostRegions
-                    .findLostRegions()
+                    .findUnmonitoredNodes(this::isDraining)
                     .thenCompose(this::probeNodes)
                     .thenCompose(nodes -> measureLoads(nodes).thenCompose(loads -> planChanges(nodes, loads)));
         });
     }
 
     /** The replicas of a lost region or a draining node may go to any node, so all nodes are probed while there is one. */
-    private CompletableFuture<ReplacementPlanner.ProbeResult> probeNodes(Set<String> otherRegions) {
+    private CompletableFuture<ReplacementPlanner.ProbeResult> probeNodes(List<String> remoteNodes) {
         Set<String> watchedNodes = new TreeSet<>(endpoint.config().listNodeNames(endpoint.region()));
-        otherRegions.forEach(region -> watchedNodes.addAll(endpoint.config().listNodeNames(region)));
+        watchedNodes.addAll(remoteNodes);
         Set<String> probedNodes = new TreeSet<>(watchedNodes);
         ReplacementPlanner.listReplacements(catalog.getSnapshot(), watchedNodes)
                 .forEach(entry -> probedNodes.add(entry.newNode()));
-        if (!otherRegions.isEmpty()
-                || watchedNodes.stream()
-                        .anyMatch(node ->
-                                NodeEntry.findState(catalog.getSnapshot(), node) == NodeMethods.NodeState.DRAINING)) {
+        if (!remoteNodes.isEmpty() || watchedNodes.stream().anyMatch(this::isDraining)) {
             endpoint.config().nodes().forEach(node -> probedNodes.add(node.name()));
         }
         return probe.findUnreachableNodes(List.copyOf(probedNodes))
@@ -101,6 +98,10 @@ public final class ReplicaReplacer {
                                 .filter(node -> !unreachableNodes.contains(node))
                                 .toList(),
                         nodeTimer.findExpired(unreachableNodes, endpoint.monotonicNanos())));
+    }
+
+    private boolean isDraining(String node) {
+        return NodeEntry.findState(catalog.getSnapshot(), node) == NodeMethods.NodeState.DRAINING;
     }
 
     /** Returns no loads while replicas are being replaced, since they would not show the outcome. */

@@ -193,6 +193,26 @@ class QueryPlacerTest {
                 .containsExactly("r02-n03", "r04-n03");
     }
 
+    @ParameterizedTest
+    @EnumSource(Placement.class)
+    void reachabilityDecidesBeforeInputAndDistance(Placement placement) {
+        List<String> regions = ring.config.listRegions();
+        for (String first : regions) {
+            for (String second : regions.subList(regions.indexOf(first) + 1, regions.size())) {
+                List<String> liveNodes = List.of(first + "-n02", second + "-n03");
+                QueryPlacer placer = ring.createPlacer(ring.config.nodes().stream()
+                        .map(node -> node.name())
+                        .filter(node -> !liveNodes.contains(node))
+                        .toArray(String[]::new));
+                assertThat(ring.placeQuery(placer, createPlan(3, 1, null), createOptions(placement, 10_000))
+                                .stages())
+                        .allSatisfy(
+                                stage -> assertThat(stage.replicasByPartition().getFirst())
+                                        .hasSameElementsAs(liveNodes));
+            }
+        }
+    }
+
     private static List<String> listNodes(Assignment assignment, int chain) {
         return assignment.stages().stream()
                 .map(stage -> stage.replicasByPartition().getFirst().get(chain))

@@ -9,11 +9,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.InMemoryCatalog;
 import org.australis.catalog.RingCluster;
+import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.feed.FeedState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +25,7 @@ class ReplicaReplacerTest {
     private static final String SURVIVOR = "r02-n01";
     private static final String NEW_NODE = "r01-n02";
 
-    private final RingCluster ring = new RingCluster(1, 2, 2);
+    private RingCluster ring = new RingCluster(1, 2, 2);
     private final InMemoryCatalog catalog = new InMemoryCatalog();
     private final Map<String, Long> frontiersByNode = new TreeMap<>();
     private final Map<String, MeasuredLoad> loadsByNode = new TreeMap<>();
@@ -112,6 +114,30 @@ class ReplicaReplacerTest {
         ring.world.getProcess(NEW_NODE).powerOff();
         ring.world.runFor(1800 * SECOND);
         assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR);
+    }
+
+    @Test
+    void lastNodeOfARegionMonitorsIt() {
+        ring = new RingCluster(1, 2, 5);
+        startCluster();
+        List.of(LOST_NODE, "r01-n02", "r01-n03", "r01-n04")
+                .forEach(node -> ring.world.getProcess(node).powerOff());
+
+        ring.world.runFor(120 * SECOND);
+
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR, "r01-n05");
+    }
+
+    @Test
+    void drainOfANodeInASilentRegionBeginsAtOnce() {
+        ring = new RingCluster(1, 3, 1);
+        startCluster();
+        ring.world.getProcess(LOST_NODE).powerOff();
+        catalog.put(NodeEntry.KIND, LOST_NODE, new NodeEntry(LOST_NODE, NodeMethods.NodeState.DRAINING));
+
+        ring.world.runFor(30 * SECOND);
+
+        assertThat(listReplicas()).containsExactly(LOST_NODE, SURVIVOR, "r03-n01");
     }
 
     private List<String> listReplicas() {
