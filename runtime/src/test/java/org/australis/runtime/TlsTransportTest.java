@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import org.australis.core.config.ClusterConfig;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.RpcMethod;
@@ -85,6 +87,17 @@ class TlsTransportTest {
         startServer(credentials.loadTlsContext(config, "c"));
         assertThatThrownBy(() -> callAsNodeB(credentials.loadTlsContext(config, "b"), ""))
                 .hasMessageContaining("cannot verify the identity of node a: its certificate is that of 'c'");
+    }
+
+    @Test
+    void acceptorRefusesTls12() throws IOException {
+        startServer(credentials.loadTlsContext(config, "a"));
+        try (SSLSocket socket = (SSLSocket) SSLSocketFactory.getDefault()
+                .createSocket("localhost", config.getNode("a").port())) {
+            socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+            // The socket does not trust the authority, so it rejects any certificate that the node sends.
+            assertThatThrownBy(socket::startHandshake).hasMessageNotContaining("certification path");
+        }
     }
 
     @Test

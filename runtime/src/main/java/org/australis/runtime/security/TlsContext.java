@@ -38,6 +38,7 @@ public final class TlsContext {
         } else {
             dialer.keyManager(openText(node.certificate()), openText(node.privateKey()));
             acceptorContext = createServerBuilder(node)
+                    .protocols(PROTOCOL)
                     .trustManager(openText(authorityCertificate))
                     .clientAuth(ClientAuth.OPTIONAL)
                     .build();

@@ -56,7 +56,7 @@ final class RequestAuthorizer {
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.
     private void closeRevokedConnections() {
         Map.copyOf(principalsByChannel).forEach((channel, principal) -> {
-            if (authenticator.isRevoked(principal)) {
+            if (authenticator.isOwnNodeRemoved() || authenticator.isRevoked(principal)) {
                 channel.close();
             }
         });

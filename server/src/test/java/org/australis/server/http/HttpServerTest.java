@@ -1,6 +1,7 @@
 package org.australis.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,11 +34,9 @@ class HttpServerTest {
     private final Semaphore startedRequests = new Semaphore(0);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final CompletableFuture<IOException> streamFailure = new CompletableFuture<>();
+    private final Authenticator authenticator = createAuthenticator();
     private final HttpServer server = HttpServer.start(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-            null,
-            createAuthenticator(),
-            new HttpHandler() {
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port), null, authenticator, new HttpHandler() {
                 @Override
                 public void handleRequest(HttpExchange exchange) {
                     HttpServerTest.this.handleRequest(exchange);
@@ -86,6 +85,20 @@ class HttpServerTest {
         assertThat(responses)
                 .containsSubsequence(
                         "200 OK", "one", "409 Conflict", "different rows", "500 Internal", "200 OK", "two");
+    }
+
+    @Test
+    void removalOfTheNodeClosesAuthorizedConnections() throws IOException {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket.setSoTimeout(20_000);
+            socket.getOutputStream()
+                    .write(("GET /echo HTTP/1.1\r\n" + AUTHORIZATION + "\r\n").getBytes(StandardCharsets.US_ASCII));
+            assertThat(socket.getInputStream().read()).isEqualTo('H');
+
+            authenticator.recordOwnRemoval();
+
+            assertThatCode(socket.getInputStream()::readAllBytes).doesNotThrowAnyException();
+        }
     }
 
     @Test
