@@ -115,6 +115,19 @@ final class InitCommand implements Callable<Integer> {
         }
     }
 
+    /** The catalog has placed streams, ingest members and replicas by the regions of the nodes. */
+    private static void requireUnchangedRegions(ClusterConfig config, ClusterConfig nextConfig) {
+        for (ClusterConfig.Node node : config.nodes()) {
+            if (nextConfig.hasNode(node.name())
+                    && !nextConfig.getNode(node.name()).region().equals(node.region())) {
+                throw new AustralisException(
+                        AustralisException.Code.CONFLICT,
+                        "the inventory moves node " + node.name() + " from region " + node.region()
+                                + "; add a node with a new name to the other region, and drain and remove this one");
+            }
+        }
+    }
+
     private void createDeployment(ClusterDirectory directory, Path inventory) throws IOException {
         for (String option : List.of("--regions", "--nodes-per-region", "--first-port")) {
             if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
@@ -123,6 +136,9 @@ final class InitCommand implements Callable<Integer> {
         }
         ClusterConfig config =
                 Inventory.readConfig(inventory, update ? directory.readConfig().catalogVoters() : List.of());
+        if (update) {
+            requireUnchangedRegions(directory.readConfig(), config);
+        }
         if (update
                 && !force
                 && !directory.readConfig().nodes().stream().allMatch(node -> config.hasNode(node.name()))) {

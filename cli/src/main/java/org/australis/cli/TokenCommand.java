@@ -75,7 +75,12 @@ final class TokenCommand {
             if (outputFile == null) {
                 spec.commandLine().getOut().println(token);
             } else {
-                SecretFiles.writeSecret(outputFile, token + "\n");
+                try {
+                    SecretFiles.writeSecret(outputFile, token + "\n");
+                } catch (IOException exception) {
+                    client.revokeToken(options.name);
+                    throw exception;
+                }
             }
         }
     }

@@ -76,6 +76,8 @@ class DeploymentTest {
             try (AustralisClient admin = AustralisClient.connect(new ClusterDirectory(root), "east")) {
                 assertThatThrownBy(() -> admin.revokeToken("admin")).hasMessageContaining("last admin token");
             }
+            runCommand(root, "token create operator --role admin -o", root.resolve("cluster.yaml/token"))
+                    .assertFailure("cluster.yaml");
             runCommand(root, "token create operator --role admin -o", operatorToken)
                     .assertSuccess();
             runCommand(client, "token revoke admin --token-file", operatorToken).assertSuccess();
@@ -115,6 +117,9 @@ class DeploymentTest {
                 Files.readString(inventory)
                         + "- {name: c, region: east, host: 127.0.0.1, port: %d, http_port: %d}\n"
                                 .formatted(LoopbackPorts.findFreePorts(2).toArray()));
+        Path mergedInventory = Files.writeString(
+                path.resolve("merged.yaml"), Files.readString(inventory).replace("west", "east"));
+        runCommand(root, "init --update --inventory", mergedInventory).assertFailure("moves node b from region west");
         runCommand(root, "init --update --inventory", largerInventory).assertSuccess();
 
         try (var _ = startNode(root, "a");
