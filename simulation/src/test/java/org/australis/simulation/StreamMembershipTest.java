@@ -202,6 +202,7 @@ class StreamMembershipTest {
                 .streams()
                 .getLast()
                 .start();
+        assertThat(start).isEqualTo((replacementFails ? 20 : 10) * SECOND);
         script.commitSegment(1, 0, 30);
         script.commitSegment(2, 0, 30);
         script.world.runFor(SECOND);

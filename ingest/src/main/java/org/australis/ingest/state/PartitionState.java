@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.australis.core.schema.ClockSkew;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
@@ -155,7 +154,7 @@ public final class PartitionState {
         rowsEnd = Math.max(rowsEnd, segment.rowsEnd());
     }
 
-    /** Returns the latest time, or the smallest frontier if a stream is far ahead of it and would date the fence. */
+    /** Returns the smallest frontier, at which a new stream can still start, or the latest time if all streams are closed. */
     private long computeFenceTime() {
         long time = latestTime;
         long minFrontier = Timestamps.END;
@@ -163,7 +162,7 @@ public final class PartitionState {
             time = Math.max(time, stream.getDefinition().start());
             minFrontier = Math.min(minFrontier, stream.getCoverage().getFrontier());
         }
-        return time <= ClockSkew.DEFAULT.computeLimit(minFrontier) ? time : minFrontier;
+        return Math.min(time, minFrontier);
     }
 
     private void addStream(StreamProgress stream) {
