@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.RemoteScript;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +47,22 @@ class DelayedScriptTest {
                     .as("pause after %d ns", delayNanos)
                     .contains(NEWER_SELECT);
         }
+    }
+
+    @Test
+    void queuedStatementsOfACutOffNodeFailWithinOneTimeout() {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        Endpoint client = script.cluster.createClient("minority-client", "r3");
+        script.world.getNetwork().isolate("r3");
+        List<CompletableFuture<AdminMethods.SqlResponse>> responses = IntStream.range(0, 6)
+                .mapToObj(index -> RemoteScript.execute(
+                        client,
+                        script.listNodeNames().getLast(),
+                        AdminMethods.EXECUTE_SQL,
+                        "CREATE VIEW v" + index + " AS SELECT * FROM readings"))
+                .toList();
+        script.world.runFor(20 * SECOND);
+
+        assertThat(responses).allMatch(CompletableFuture::isCompletedExceptionally);
     }
 }

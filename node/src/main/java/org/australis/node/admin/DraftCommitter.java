@@ -22,10 +22,14 @@ final class DraftCommitter {
 
     /** Returns the result of the call of {@code editor} whose draft was committed. */
     <T> CompletableFuture<T> commitDraft(Function<CatalogDraft, CompletableFuture<T>> editor) {
-        CompletableFuture<T> commit = lastCommit
-                .handleAsync((result, error) -> true, scheduler::execute)
-                .thenCompose(ready -> attemptCommit(editor, 1));
-        lastCommit = commit;
+        // Without a leader, a draft fails after one timeout, however many are queued before it.
+        CompletableFuture<?> admission = lastCommit.isDone()
+                ? CompletableFuture.completedFuture(true)
+                : catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS);
+        CompletableFuture<Boolean> predecessor = lastCommit.handleAsync((result, error) -> true, scheduler::execute);
+        CompletableFuture<T> commit =
+                admission.thenCompose(_ -> predecessor).thenCompose(_ -> attemptCommit(editor, 1));
+        lastCommit = CompletableFuture.allOf(predecessor, commit);
         return commit;
     }
 
