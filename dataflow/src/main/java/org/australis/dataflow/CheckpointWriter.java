@@ -125,7 +125,7 @@ final class CheckpointWriter {
     }
 
     private long findRetentionStart(Feed record, long cursor) {
-        return cursor == Timestamps.END
+        return cursor == Timestamps.END || query.hasUnfinishedPredecessor()
                 ? Timestamps.BEGINNING
                 : retentionHorizon.advanceHorizon(
                         cursor,

@@ -43,6 +43,21 @@ class SlowReaderRetentionTest {
         assertThat(laterReader.getStableRows()).hasSizeBetween(10, 40);
     }
 
+    @Test
+    void retentionWaitsForAnEarlierVersionThatIsStillFinishing() {
+        script.createStream(ScriptedCluster.READINGS, 2);
+        reader.getSubscription().close();
+        sendSeconds(5);
+        script.cluster.executeSql(
+                "CREATE OR REPLACE QUERY q WITH (retention = '10s') AS " + SELECT + " WHERE stream_id = 1");
+        sendSeconds(60);
+        RecordReader resumedReader = script.subscribe("q", 0);
+        script.commitSegment(2, 0, nextSecond);
+        script.waitUntilStable(resumedReader, nextSecond);
+
+        assertThat(resumedReader.getStableRows()).hasSize(nextSecond);
+    }
+
     private void sendSeconds(int count) {
         for (int index = 0; index < count; index++) {
             script.sendSecond(1, nextSecond++);

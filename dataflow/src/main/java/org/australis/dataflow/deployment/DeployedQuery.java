@@ -103,6 +103,12 @@ public final class DeployedQuery {
         return recordEnd == null ? Timestamps.BEGINNING : recordEnd.end();
     }
 
+    /** Returns whether an earlier version may still extend its record, which subscribers read before this one's. */
+    public boolean hasUnfinishedPredecessor() {
+        return entry.listVersions(catalog.getSnapshot()).stream()
+                .anyMatch(version -> version.id() != entry.id() && version.holdsInput(catalog.getSnapshot()));
+    }
+
     public List<QueryEntry> listRepairs() {
         return entry.listRepairs(catalog.getSnapshot());
     }
