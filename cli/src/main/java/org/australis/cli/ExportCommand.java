@@ -105,7 +105,7 @@ final class ExportCommand implements Callable<Integer> {
         try (AustralisClient client = cluster.connect("client")) {
             StableRecord stableRecord = new StableRecord(client, query, timeout);
             if (compare) {
-                compareReplicas(stableRecord);
+                compareReplicas(stableRecord, client.listRecordNodes(query));
             } else {
                 long end = Objects.requireNonNullElse(until, stableRecord.fetchFrontier(node));
                 spec.commandLine()
@@ -120,11 +120,13 @@ final class ExportCommand implements Callable<Integer> {
     }
 
     /** Replicas trim independently, so the span is narrowed to what all of them retain. */
-    private void compareReplicas(StableRecord stableRecord) throws IOException {
-        List<String> nodes = stableRecord.getQuery().outputNodes();
+    private void compareReplicas(StableRecord stableRecord, List<String> nodes) throws IOException {
         long end = Objects.requireNonNullElse(
                 until,
-                nodes.stream().mapToLong(stableRecord::fetchFrontier).min().orElseThrow());
+                stableRecord.getQuery().outputNodes().stream()
+                        .mapToLong(stableRecord::fetchFrontier)
+                        .min()
+                        .orElseThrow());
         Map<String, RecordDigest> digests = new TreeMap<>();
         do {
             for (String replica : nodes) {

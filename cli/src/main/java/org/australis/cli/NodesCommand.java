@@ -76,9 +76,16 @@ final class NodesCommand {
     }
 
     @Command(name = "remove", description = "Remove a drained node permanently, and revoke its credentials.")
-    void removeNode(@Mixin ClientOptions cluster, @Parameters(paramLabel = "NODE") String name) {
+    void removeNode(
+            @Mixin ClientOptions cluster,
+            @Option(
+                            names = "--force",
+                            description =
+                                    "Give up the query state and records that only this node has. It must be draining and down.")
+                    boolean force,
+            @Parameters(paramLabel = "NODE") String name) {
         try (AustralisClient client = cluster.connect("client")) {
-            client.setNodeState(name, NodeMethods.NodeState.REMOVED);
+            client.removeNode(name, force);
         }
         printProgress(name + " is removed. Stop its process, delete it from the inventory and run 'init --update'.");
     }

@@ -111,6 +111,11 @@ public final class AustralisClient implements AutoCloseable {
         loop.call(() -> admin.setNodeState(node, state));
     }
 
+    /** Removes a drained node or, with {@code force}, a draining one that is down, whose fragment replicas are then lost. */
+    public void removeNode(String node, boolean force) {
+        loop.call(() -> admin.setNodeState(node, NodeMethods.NodeState.REMOVED, force));
+    }
+
     /** Makes a rebooted catalog voter vote without the silent voters. Returns what it still waits for, or empty. */
     public String forceVote(String node) {
         return loop.call(() -> admin.forceVote(node)).remainingWait();
@@ -118,6 +123,14 @@ public final class AustralisClient implements AutoCloseable {
 
     public TableDescription describeTable(String table) {
         return loop.call(() -> admin.describeTable(table));
+    }
+
+    /** Returns the nodes that have a replica of the record of some version of {@code query}. */
+    public List<String> listRecordNodes(String query) {
+        return loop.call(() -> admin.describeVersions(query)).versions().stream()
+                .flatMap(version -> version.outputNodes().stream())
+                .distinct()
+                .toList();
     }
 
     public QueryDescription describeQuery(String query) {
@@ -189,9 +202,9 @@ public final class AustralisClient implements AutoCloseable {
         return openSubscriber(query, from, UnaryOperator.identity());
     }
 
-    /** Like {@link #subscribe(String, long)}, but reads only the replica on {@code node}, and stalls without it. */
+    /** Like {@link #subscribe(String, long)}, but reads only the replica on {@code node} of the versions that have one, and stalls without it. */
     public Subscriber subscribeToReplica(String query, long from, String node) {
-        return openSubscriber(query, from, _ -> List.of(node));
+        return openSubscriber(query, from, nodes -> nodes.contains(node) ? List.of(node) : nodes);
     }
 
     private Subscriber openSubscriber(String query, long from, UnaryOperator<List<String>> replicaSelector) {

@@ -104,6 +104,25 @@ final class OutputRepairer {
                 && !requestRepair(lostSpan);
     }
 
+    /** Returns the start of the first damaged span that a peer may still have, or {@code Timestamps.END}. */
+    long findUnresolvedDamageStart() {
+        long start = Timestamps.END;
+        for (int output = 0; output < outputs.size(); output++) {
+            for (Span damage : outputs.get(output).findDamagedSpans(Timestamps.BEGINNING, Timestamps.END)) {
+                start = listPeerCandidates(output, damage).stream()
+                        .mapToLong(candidate -> candidate.span().from())
+                        .reduce(start, Math::min);
+            }
+        }
+        return start;
+    }
+
+    private List<Candidate> listPeerCandidates(int output, Span damage) {
+        return peerSupplier.get().stream()
+                .flatMap(peer -> listCandidates(new Source(id.queryId(), peer, output), damage).stream())
+                .toList();
+    }
+
     /** Returns the first part of {@code damage} if every peer lacks it; otherwise null. */
     private @Nullable Span findRefusedPrefix(int output, Span damage) {
         long end = peerSupplier.get().stream()
@@ -141,9 +160,7 @@ final class OutputRepairer {
                 if (lostSpan != null) {
                     requestRepair(lostSpan);
                 }
-                for (String peer : peerSupplier.get()) {
-                    candidates.addAll(listCandidates(new Source(id.queryId(), peer, output), damage));
-                }
+                candidates.addAll(listPeerCandidates(output, damage));
                 candidates.addAll(listRepairCandidates(damage));
             }
         }

@@ -269,7 +269,11 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                 state,
                 feed.getStableFrontier(),
                 feed.getLiveFrontier(),
-                inputs == null && unsavedCopy == null ? checkpoints.getDurableEnd() : checkpoints.getSavedCursor(),
+                Math.min(
+                        repairer.findUnresolvedDamageStart(),
+                        inputs == null && unsavedCopy == null
+                                ? checkpoints.getDurableEnd()
+                                : checkpoints.getSavedCursor()),
                 feed.getRetainedFrom(),
                 stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
                 getStableLane().getStateBytes(),

@@ -58,7 +58,7 @@ class RemovedNodeTest {
     }
 
     private void removeNode() {
-        NodeMethods.StateRequest request = new NodeMethods.StateRequest(REMOVED, NodeMethods.NodeState.REMOVED);
+        NodeMethods.StateRequest request = new NodeMethods.StateRequest(REMOVED, NodeMethods.NodeState.REMOVED, false);
         ring.world.await(client.rpc().call("r01-n01", NodeMethods.SET_STATE, request, 10 * SECOND), 20 * SECOND);
     }
 

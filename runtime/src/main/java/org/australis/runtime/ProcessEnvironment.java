@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessEnvironment implements AutoCloseable {
     private final NettyEventLoop loop;
+    private final TcpTransport transport;
     private final Environment environment;
     private final @Nullable WriteBehindStorage nodeStorage;
     private final CompletableFuture<Void> termination;
@@ -64,15 +65,9 @@ public final class ProcessEnvironment implements AutoCloseable {
         }
         HostResolver resolver = new HostResolver(
                 config.nodes().stream().map(ClusterConfig.Node::host).toList(), InetAddress::getAllByName);
+        transport = new TcpTransport(loop, config, identity, resolver);
         environment = new Environment(
-                clock,
-                loop,
-                new TcpTransport(loop, config, identity, resolver),
-                storage,
-                bootMemory,
-                new SecureRandom(),
-                Capacities.DEFAULT,
-                Timeouts.DEFAULT);
+                clock, loop, transport, storage, bootMemory, new SecureRandom(), Capacities.DEFAULT, Timeouts.DEFAULT);
         termination = loop.getTermination().whenComplete((_, _) -> {
             pendingResults.forEach(this::failAsClosed);
             List.copyOf(openStorages).forEach(LockedStorage::close);
@@ -118,6 +113,11 @@ public final class ProcessEnvironment implements AutoCloseable {
         TemporaryDirectory directory = TemporaryDirectory.create(Path.of(System.getProperty("java.io.tmpdir")));
         var identity = new TcpTransport.Identity(clientName, region, false, tls);
         return new ProcessEnvironment(config, identity, directory.path(), BootMemory.NONE, directory::close);
+    }
+
+    /** Makes later connections to known nodes use the hosts and ports of {@code config}. Call it on the loop. */
+    public void updateAddresses(ClusterConfig config) {
+        transport.updateAddresses(config);
     }
 
     public Environment getEnvironment() {

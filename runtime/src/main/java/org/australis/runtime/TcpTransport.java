@@ -41,6 +41,8 @@ final class TcpTransport implements Transport {
     private final NettyEventLoop loop;
     private final ClusterConfig config;
     private final Identity identity;
+    /** A later configuration, of which only the hosts and ports are used. */
+    private ClusterConfig addresses;
 
     /** The local node or client. {@code tls} is null in a cluster without TLS. */
     record Identity(
@@ -57,6 +59,11 @@ final class TcpTransport implements Transport {
         this.loop = loop;
         this.config = config;
         this.identity = identity;
+        addresses = config;
+    }
+
+    void updateAddresses(ClusterConfig newConfig) {
+        addresses = newConfig;
     }
 
     @Override
@@ -74,7 +81,7 @@ final class TcpTransport implements Transport {
             connection.reportFailure(new UnknownHostException("cluster.yaml has no node " + nodeName));
             return connection;
         }
-        ClusterConfig.Node node = config.getNode(nodeName);
+        ClusterConfig.Node node = (addresses.hasNode(nodeName) ? addresses : config).getNode(nodeName);
         CompletableFuture<List<InetAddress>> lookup = resolver.resolveHost(node.host());
         Runnable continuation = () -> {
             if (lookup.isCompletedExceptionally()) {

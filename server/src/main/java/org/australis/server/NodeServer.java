@@ -66,6 +66,7 @@ public final class NodeServer implements AutoCloseable {
         ProcessEnvironment process =
                 ProcessEnvironment.startNode(config, nodeName, directory.getDataDirectory(nodeName), tls);
         try {
+            new AddressReloader(directory, process).start();
             return new NodeServer(config, nodeName, directory.getCredentials(), tls, process);
         } catch (RuntimeException exception) {
             process.close();

@@ -99,8 +99,13 @@ public record QueryEntry(
                 .toList();
     }
 
+    /** Returns the name that statements use for the query of this version or repair. */
+    public String resolveQueryName() {
+        return name.replaceFirst("@.*", "");
+    }
+
     public String formatRepairName(long repairId) {
-        return name.replaceFirst("@.*", "") + REPAIR_MARKER + id + "-" + repairId;
+        return resolveQueryName() + REPAIR_MARKER + id + "-" + repairId;
     }
 
     /** Returns the time from which subscribers read the last stage. */

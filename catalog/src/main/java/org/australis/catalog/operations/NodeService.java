@@ -63,7 +63,7 @@ public final class NodeService {
         Rpc rpc = endpoint.rpc();
         rpc.register(GET_REPLICA_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
         rpc.register(NodeMethods.CHECK_STOP, request -> checkStop(new TreeSet<>(request.nodes())));
-        rpc.register(NodeMethods.SET_STATE, request -> setState(config.getNode(request.node()), request.state()));
+        rpc.register(NodeMethods.SET_STATE, this::handleStateRequest);
         rpc.register(NodeMethods.LIST_NODES, _ -> synchronizeCatalog().thenApply(this::listNodes));
         rpc.register(NodeMethods.FORCE_VOTE, this::forceVote);
     }
@@ -129,10 +129,19 @@ public final class NodeService {
                 .thenApply(_ -> reports);
     }
 
-    private CompletableFuture<NodeDescription> setState(ClusterConfig.Node node, NodeState state) {
+    private CompletableFuture<NodeDescription> handleStateRequest(NodeMethods.StateRequest request) {
+        ClusterConfig.Node node = config.getNode(request.node());
+        return request.force()
+                ? fetchReports(Set.of(node.name()))
+                        .thenCompose(reports -> setState(node, request.state(), reports.isEmpty()))
+                : setState(node, request.state(), false);
+    }
+
+    private CompletableFuture<NodeDescription> setState(
+            ClusterConfig.Node node, NodeState state, boolean abandonsFragments) {
         return synchronizeCatalog()
                 .thenCompose(snapshot -> {
-                    String refusal = findRefusal(snapshot, describeNode(snapshot, node), state);
+                    String refusal = findRefusal(snapshot, describeNode(snapshot, node), state, abandonsFragments);
                     if (refusal != null) {
                         throw new AustralisException(
                                 AustralisException.Code.CONFLICT, "node " + node.name() + " " + refusal);
@@ -149,10 +158,11 @@ public final class NodeService {
                 })
                 .thenCompose(applied -> applied
                         ? CompletableFuture.completedFuture(describeNode(catalog.getSnapshot(), node))
-                        : setState(node, state));
+                        : setState(node, state, abandonsFragments));
     }
 
-    private @Nullable String findRefusal(CatalogSnapshot snapshot, NodeDescription node, NodeState state) {
+    private @Nullable String findRefusal(
+            CatalogSnapshot snapshot, NodeDescription node, NodeState state, boolean abandonsFragments) {
         if (node.state() == state) {
             return null;
         }
@@ -163,7 +173,11 @@ public final class NodeService {
             return "is a catalog voter, and the set of voters is fixed; to replace its machine, change its host in the"
                     + " inventory and start it there with an empty disk";
         }
-        if (state == NodeState.REMOVED && !node.replicas().isEmpty()) {
+        boolean canAbandonReplicas = abandonsFragments
+                && node.state() == NodeState.DRAINING
+                && snapshot.list(PartitionEntry.KIND).stream()
+                        .noneMatch(partition -> partition.listHolders().contains(node.name()));
+        if (state == NodeState.REMOVED && !node.replicas().isEmpty() && !canAbandonReplicas) {
             return "still holds " + node.replicas().size() + " replicas, such as "
                     + node.replicas().getFirst() + "; drain it first";
         }

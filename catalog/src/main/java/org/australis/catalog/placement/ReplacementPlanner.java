@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.Transaction;
@@ -16,12 +15,8 @@ import org.australis.catalog.metadata.FailureEntry;
 import org.australis.catalog.metadata.NodeEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
-import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReplacementEntry;
-import org.australis.catalog.metadata.TrimLimitEntry;
 import org.australis.core.config.ClusterConfig;
-import org.australis.core.time.Timestamps;
-import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -138,19 +133,15 @@ final class ReplacementPlanner {
                     || (hasFailed(query, entry.stage(), entry.partition(), entry.newNode())
                             && hasRunningReplica(query, entry.stage(), entry.partition()))
                     || (!entry.move() && nodes.reachable().contains(entry.oldNode()));
-            long start = query.computeInputStart(new QueryPlan.StageInput(false, entry.stage()));
-            Predicate<String> isNewNode = entry.newNode()::equals;
-            Predicate<String> isKept = abandoned ? isNewNode.negate() : isNewNode;
-            long keptCheckpoint = findCheckpointTime(entry, statuses, isKept);
-            long requiredCheckpoint = findCheckpointTime(entry, previousStatuses, isKept.negate());
-            // A replica with no checkpoint may have an empty disk, so it proves nothing.
-            boolean isCopied = keptCheckpoint > start
-                    && keptCheckpoint >= requiredCheckpoint
-                    && (abandoned || requiredCheckpoint > start);
-            // A fragment that has had no input writes no checkpoint, and would keep a node draining for ever.
-            boolean isEmptyDrain = !NodeEntry.isActive(snapshot, entry.oldNode())
-                    && isEmptyOrRecomputable(query, entry, start, statuses);
-            if (!isCopied && !isEmptyDrain) {
+            String evictedNode = abandoned ? entry.newNode() : entry.oldNode();
+            PlacedFragment fragment = new PlacedFragment(query, entry.stage(), entry.partition());
+            EvictionChecker checker = new EvictionChecker(
+                    snapshot,
+                    fragment,
+                    entry.newNode(),
+                    statuses.stream().filter(fragment::matchesStatus).toList(),
+                    previousStatuses.stream().filter(fragment::matchesStatus).toList());
+            if (!checker.canEvict(evictedNode, nodes.lost().contains(evictedNode))) {
                 return;
             }
             replicas.remove(entry.newNode());
@@ -163,26 +154,6 @@ final class ReplacementPlanner {
         }
         transaction.requireUnchanged(snapshot, ReplacementEntry.KIND, entry.toName());
         transaction.delete(ReplacementEntry.KIND, entry.toName());
-    }
-
-    /** A node that is down is given up only if the others cannot have lost output, or can compute it again. */
-    private boolean isEmptyOrRecomputable(
-            QueryEntry query, ReplacementEntry entry, long start, List<FragmentStatus> statuses) {
-        boolean isInputRetained = query.holdsInput(snapshot)
-                && query.plan().scans().stream()
-                        .allMatch(scan -> TrimLimitEntry.findLimit(snapshot, scan.table()) <= start);
-        RecordEndEntry recordEnd = RecordEndEntry.find(snapshot, query);
-        boolean isOldNodeDispensable = isInputRetained
-                || (recordEnd == null ? query.span().to() : recordEnd.end()) <= query.computeRecordStart()
-                || streamStatuses(entry, statuses)
-                        .anyMatch(status ->
-                                status.frontierFinal() && !status.node().equals(entry.newNode()));
-        return listReplicas(entry).stream()
-                .allMatch(node -> streamStatuses(entry, statuses)
-                        .filter(status -> status.node().equals(node))
-                        .findAny()
-                        .map(status -> status.stableFrontier() <= start)
-                        .orElse(node.equals(entry.oldNode()) && isOldNodeDispensable));
     }
 
     /** Returns the changes, or null if there are none. */
@@ -267,22 +238,6 @@ final class ReplacementPlanner {
                     entry.query(), entry.queryId(), entry.stage(), entry.partition(), entry.newNode(), homeRegion);
             transaction.put(DisplacementEntry.KIND, next.toName(), next);
         }
-    }
-
-    private static Stream<FragmentStatus> streamStatuses(ReplacementEntry entry, List<FragmentStatus> statuses) {
-        return statuses.stream()
-                .filter(status -> status.queryId() == entry.queryId()
-                        && status.stage() == entry.stage()
-                        && status.partition() == entry.partition());
-    }
-
-    private static long findCheckpointTime(
-            ReplacementEntry entry, List<FragmentStatus> statuses, Predicate<String> nodeFilter) {
-        return streamStatuses(entry, statuses)
-                .filter(status -> nodeFilter.test(status.node()))
-                .mapToLong(FragmentStatus::checkpointTime)
-                .max()
-                .orElse(Timestamps.BEGINNING);
     }
 
     private @Nullable QueryEntry findHostedQuery(String name, long queryId, int stage) {

@@ -99,11 +99,16 @@ public final class AdminClient {
     }
 
     public CompletableFuture<NodeMethods.NodeDescription> setNodeState(String node, NodeMethods.NodeState state) {
+        return setNodeState(node, state, false);
+    }
+
+    public CompletableFuture<NodeMethods.NodeDescription> setNodeState(
+            String node, NodeMethods.NodeState state, boolean force) {
         if (state == NodeMethods.NodeState.REMOVED && nodeNames.remove(node)) {
             // The node would lose its connection to the catalog before it learns the outcome.
             nodeNames.addLast(node);
         }
-        return callIdempotent(NodeMethods.SET_STATE, new NodeMethods.StateRequest(node, state));
+        return callIdempotent(NodeMethods.SET_STATE, new NodeMethods.StateRequest(node, state, force));
     }
 
     public CompletableFuture<NodeMethods.VoterResponse> forceVote(String node) {

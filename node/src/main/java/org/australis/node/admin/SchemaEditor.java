@@ -146,7 +146,8 @@ final class SchemaEditor {
                     || query.plan().scans().stream()
                             .anyMatch(scan -> scan.table().equals(name))) {
                 throw new AustralisException(
-                        Code.CONFLICT, "query '" + query.name() + "' reads '" + name + "'; drop it with PURGE first");
+                        Code.CONFLICT,
+                        "query '" + query.resolveQueryName() + "' reads '" + name + "'; drop it with PURGE first");
             }
         }
         draft.deleteEntry(TableEntry.KIND, name);

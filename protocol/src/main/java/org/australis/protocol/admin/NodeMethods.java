@@ -42,8 +42,8 @@ public final class NodeMethods {
     /** {@code remainingWait} is what the voter still waits for, or empty. */
     public record VoterResponse(String remainingWait) {}
 
-    /** Changes the state of one node. */
-    public record StateRequest(String node, NodeState state) {}
+    /** Changes the state of one node. With {@code force}, a node that is down is removed although it has fragment replicas. */
+    public record StateRequest(String node, NodeState state, boolean force) {}
 
     /** {@code replicas} names the fragments and ingest partitions of which the catalog assigns the node a copy. */
     public record NodeDescription(String name, String region, NodeState state, boolean voter, List<String> replicas) {}
