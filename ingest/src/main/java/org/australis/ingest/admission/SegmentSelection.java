@@ -73,11 +73,18 @@ record SegmentSelection(@Nullable SegmentRows segment, MemberMessage.Details det
     private static BitSet findAbandonedRows(PartitionState logged, StreamColumns columns, SegmentRows source) {
         BitSet abandonedRows = new BitSet();
         LogEntry.Segment extent = source.segment();
-        if (extent.streams().stream()
-                .allMatch(index -> logged.getStream(index)
-                        .getAbandonedSpans()
-                        .intersect(extent.from(), extent.to())
-                        .isEmpty())) {
+        // A refusal for the new rows of a closed stream would also refuse those of the segment's open streams.
+        long closedStreamCount = extent.streams().stream()
+                .filter(index -> logged.getStream(index).getState() == StreamState.CLOSED)
+                .count();
+        boolean omitsClosedStreams =
+                closedStreamCount > 0 && closedStreamCount < extent.streams().cardinality();
+        if (!omitsClosedStreams
+                && extent.streams().stream()
+                        .allMatch(index -> logged.getStream(index)
+                                .getAbandonedSpans()
+                                .intersect(extent.from(), extent.to())
+                                .isEmpty())) {
             return abandonedRows;
         }
         Batch rows = source.rows();
@@ -87,7 +94,13 @@ record SegmentSelection(@Nullable SegmentRows segment, MemberMessage.Details det
                     ? extent.streams().nextSetBit(0)
                     : columns.findStreamIndex(rows.getColumn(streamColumn), row);
             long time = rows.times()[row];
-            abandonedRows.set(row, logged.getStream(index).getAbandonedSpans().contains(time, time + 1));
+            StreamProgress stream = logged.getStream(index);
+            abandonedRows.set(
+                    row,
+                    stream.getAbandonedSpans().contains(time, time + 1)
+                            || (omitsClosedStreams
+                                    && stream.getState() == StreamState.CLOSED
+                                    && time >= stream.getRowsEnd()));
         }
         return abandonedRows;
     }
