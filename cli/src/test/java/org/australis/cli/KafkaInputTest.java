@@ -50,6 +50,22 @@ class KafkaInputTest extends SingleNodeFixture {
     }
 
     @Test
+    void theEndOfTheTopicIncludesARecordBehindAnOpenTransaction() throws Exception {
+        createTableAndTopic("ending");
+        try (KafkaProducer<String, String> producer = broker.createProducer(Map.of("transactional.id", "ending"))) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>("ending", formatJson(1, 1))).get();
+            sendValues("ending", 0, formatJson(2, 1));
+            try (CommandProcess _ = startCommand(createCommand("ending", "--exit-at-end", "--close"))) {
+                waitForCommittedOffsets("ending");
+                producer.abortTransaction();
+                assertThat(readRecord("ending")).isEqualTo("1,11,2");
+            }
+        }
+    }
+
+    @Test
     void theBoundaryDoesNotPassAnAddedPartition() throws Exception {
         createTableAndTopic("grown");
         sendValues("grown", 0, formatJson(1, 1), formatJson(3, 1));

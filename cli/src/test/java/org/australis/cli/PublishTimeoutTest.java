@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -23,10 +24,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@code publish} whose first transaction is suspended until Kafka has aborted it at its timeout. */
+/** {@code publish} that is stopped before its first record, or suspended until Kafka has aborted its transaction. */
 @Timeout(120)
 class PublishTimeoutTest extends SingleNodeFixture {
+    private static final AtomicBoolean HAS_OUTPUT = new AtomicBoolean();
     private static final AtomicReference<Callable<?>> SUSPENSION = new AtomicReference<>();
     private static KafkaBroker broker;
 
@@ -43,7 +47,8 @@ class PublishTimeoutTest extends SingleNodeFixture {
 
         @Override
         public ProducerRecord<byte[], byte[]> onSend(ProducerRecord<byte[], byte[]> record) {
-            Callable<?> suspension = record.topic().endsWith("-state") ? SUSPENSION.getAndSet(null) : null;
+            boolean isState = record.topic().endsWith("-state");
+            Callable<?> suspension = HAS_OUTPUT.getAndSet(!isState) && isState ? SUSPENSION.getAndSet(null) : null;
             if (suspension != null) {
                 assertThatCode(suspension::call).doesNotThrowAnyException();
             }
@@ -87,6 +92,28 @@ class PublishTimeoutTest extends SingleNodeFixture {
             return state;
         });
         publishRow("replaced").assertFailure("publishing from", "error: Kafka: ");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rows", "changes"})
+    void theFirstStartTimeIsStoredAtOnceAndADropEndsTheOutput(String kind) throws Exception {
+        String name = "started_" + kind;
+        createTable(name, 1);
+        broker.createTopic(name, 1);
+        String config = "--kafka-config=" + broker.getConfigFile();
+        String changes = "--changes=" + kind.equals("changes");
+        try (CommandProcess publisher =
+                startCommand("publish", name + "_rows", "--topic", name, config, changes, "--from", formatTime(2))) {
+            publisher.waitForOutput("publishing from");
+        }
+        runCommand("ingest", name, writeFile("1,1,10", "3,1,30"), "--until", formatTime(9))
+                .assertSuccess();
+        readRecordUntil(name, 9);
+        runCommand("sql", "-e", "DROP QUERY " + name + "_rows").assertSuccess();
+        assertThat(runCommand("publish", name + "_rows", "--topic", name, config, changes, "--from", formatTime(5))
+                        .assertSuccess()
+                        .errors())
+                .contains("published 1 records");
     }
 
     private static CommandResult publishRow(String name) throws Exception {

@@ -1,5 +1,6 @@
 package org.australis.connectors.kafka;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -32,11 +33,13 @@ final class AlertEncoder implements EventEncoder {
     /** Updates may take as many bytes as their snapshot, so the amortized cost of an event is constant. */
     private long remainingUpdateBytes;
 
-    /** {@code from} applies if there is no {@code state}. */
+    /** {@code from} applies if there is no {@code state}. Until the first event, the state is only that time. */
     AlertEncoder(long from, long withdrawalDelayNanos, List<byte[]> state) {
-        this.from = from;
+        this.from = !state.isEmpty() && state.getFirst().length == Long.BYTES
+                ? ByteBuffer.wrap(state.getFirst()).getLong()
+                : from;
         this.withdrawalDelayNanos = withdrawalDelayNanos;
-        if (!state.isEmpty() && state.getFirst().length > 0) {
+        if (!state.isEmpty() && state.getFirst().length > Long.BYTES) {
             AlertLifecycle restored = AlertLifecycle.readState(new WireReader(state.getFirst()));
             state.stream().skip(1).forEach(update -> replayEvents(restored, new WireReader(update)));
             lifecycle = restored;
@@ -72,6 +75,10 @@ final class AlertEncoder implements EventEncoder {
 
     @Override
     public StateEntry saveState() {
+        if (lifecycle == null) {
+            return new StateEntry(
+                    0, ByteBuffer.allocate(Long.BYTES).putLong(from).array());
+        }
         byte[] update = unsavedEvents.toByteArray();
         unsavedEvents = new WireWriter();
         remainingUpdateBytes -= update.length;
@@ -79,9 +86,7 @@ final class AlertEncoder implements EventEncoder {
             return new StateEntry(entryCount++, update);
         }
         WireWriter snapshot = new WireWriter();
-        if (lifecycle != null) {
-            lifecycle.writeState(snapshot);
-        }
+        lifecycle.writeState(snapshot);
         remainingUpdateBytes = snapshot.size();
         entryCount = 1;
         return new StateEntry(0, snapshot.toByteArray());

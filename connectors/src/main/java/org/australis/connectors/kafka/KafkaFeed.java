@@ -160,7 +160,7 @@ final class KafkaFeed implements RowFeed {
         }
     }
 
-    private void tryAddNewPartitions(IntSupplier partitionCount) {
+    private void tryAddNewPartitions(IntSupplier partitionCount) throws InterruptedException {
         try {
             addNewPartitions(partitionCount.getAsInt());
         } catch (TimeoutException exception) {
@@ -168,7 +168,7 @@ final class KafkaFeed implements RowFeed {
         }
     }
 
-    private void addNewPartitions(int partitionCount) {
+    private void addNewPartitions(int partitionCount) throws InterruptedException {
         Map<TopicPartition, PartitionCheckpoint> checkpoints = consumer.assignNewPartitions(partitionCount);
         if (checkpoints.isEmpty()) {
             return;
@@ -177,7 +177,8 @@ final class KafkaFeed implements RowFeed {
         if (readers.isEmpty()) {
             inputStart = PartitionCheckpoint.findInputStart(checkpoints.values());
         }
-        Map<TopicPartition, Long> endOffsets = input.exitsAtEnd() ? consumer.fetchEndOffsets() : Map.of();
+        Map<TopicPartition, Long> endOffsets =
+                input.exitsAtEnd() ? probe.fetchHighWatermarks(checkpoints.keySet()) : Map.of();
         checkpoints.forEach((partition, start) -> {
             PartitionCursor cursor = new PartitionCursor(filters.get(), start);
             cursor.advanceBoundary(boundary, "the rest of the topic");

@@ -17,6 +17,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class KafkaPublisher {
     private final KafkaOutput output;
     private final Consumer<String> messages;
     private final StateTopic stateTopic;
+    private final long queryId;
     private boolean hasConnected;
     /** When the open transaction began, or null. */
     private @Nullable Long transactionNanos;
@@ -42,6 +44,7 @@ public final class KafkaPublisher {
     public KafkaPublisher(AustralisClient client, KafkaOutput output, Consumer<String> messages) {
         this.client = client;
         this.output = output;
+        queryId = client.describeQuery(output.query()).firstId();
         this.messages = line -> messages.accept(output.query() + ": " + line);
         stateTopic = new StateTopic(output, this.messages);
     }
@@ -53,7 +56,12 @@ public final class KafkaPublisher {
             try {
                 producer.initTransactions();
                 hasConnected = true;
-                publishEvents(producer, createEncoder(stateTopic.loadState()));
+                List<byte[]> state = stateTopic.loadState();
+                EventEncoder encoder = createEncoder(state);
+                if (state.isEmpty()) {
+                    commitRecords(producer, List.of(), encoder.saveState());
+                }
+                publishUntilDrop(producer, encoder);
                 messages.accept("the output has ended; published " + committedRecordCount + " records");
                 return;
             } catch (KafkaException exception) {
@@ -73,6 +81,18 @@ public final class KafkaPublisher {
         return output.publishesChanges()
                 ? new AlertEncoder(output.from(), output.withdrawalDelayNanos(), state)
                 : new StableRowEncoder(output.from(), state);
+    }
+
+    /** A drop ends the output. After a purge, the last rows may be unpublished, and describing the query fails too. */
+    private void publishUntilDrop(KafkaProducer<byte[], byte[]> producer, EventEncoder encoder) {
+        try {
+            publishEvents(producer, encoder);
+        } catch (AustralisException exception) {
+            if (!String.valueOf(exception.getMessage()).endsWith(" was dropped")
+                    || client.describeQuery(output.query()).firstId() != queryId) {
+                throw exception;
+            }
+        }
     }
 
     /** A transaction ends before each wait for an event, since consumers cannot read past an open one. */

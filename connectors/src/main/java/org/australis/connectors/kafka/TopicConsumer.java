@@ -80,11 +80,6 @@ final class TopicConsumer implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns the offset of each partition's first record that is absent or in an open transaction. */
-    Map<TopicPartition, Long> fetchEndOffsets() {
-        return consumer.endOffsets(consumer.assignment());
-    }
-
     /** Returns the next offset to fetch, or -1 while it is being validated after a change of leader. */
     long findPosition(TopicPartition partition) {
         try {

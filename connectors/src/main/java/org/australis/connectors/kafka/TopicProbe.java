@@ -1,7 +1,6 @@
 package org.australis.connectors.kafka;
 
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,16 +30,18 @@ final class TopicProbe implements AutoCloseable {
         admin = input.settings().createAdmin();
     }
 
-    /** Returns the end offsets, including the records in and behind open transactions, or none if the brokers do not answer soon. */
+    /** Returns the end offsets, including the records in and behind open transactions. */
+    Map<TopicPartition, Long> fetchHighWatermarks(Set<TopicPartition> partitions) throws InterruptedException {
+        return waitForResult(requestOffsets(partitions, new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)))
+                .orElseThrow(() -> new KafkaException("cannot list the end offsets of topic '" + input.topic() + "'"));
+    }
+
+    /** Like {@link #fetchHighWatermarks}, but returns none if the brokers do not answer soon. */
     Map<TopicPartition, Long> probeHighWatermarks(Set<TopicPartition> partitions) throws InterruptedException {
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        waitForResult(admin.listOffsets(
-                                partitions.stream()
-                                        .collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
-                                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED)
-                                        .timeoutMs((int) TIMEOUT.toMillis()))
-                        .all())
-                .ifPresent(results -> results.forEach((partition, result) -> offsets.put(partition, result.offset())));
+        ListOffsetsOptions options =
+                new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED).timeoutMs((int) TIMEOUT.toMillis());
+        Map<TopicPartition, Long> offsets =
+                waitForResult(requestOffsets(partitions, options)).orElse(Map.of());
         if (offsets.isEmpty() == isReachable) {
             isReachable = !isReachable;
             input.messages().accept(isReachable ? "Kafka answers again" : "Kafka does not answer; retrying");
@@ -71,5 +72,16 @@ final class TopicProbe implements AutoCloseable {
     @Override
     public void close() {
         admin.close(Duration.ZERO);
+    }
+
+    private KafkaFuture<Map<TopicPartition, Long>> requestOffsets(
+            Set<TopicPartition> partitions, ListOffsetsOptions options) {
+        return admin.listOffsets(
+                        partitions.stream().collect(Collectors.toMap(partition -> partition, _ -> OffsetSpec.latest())),
+                        options)
+                .all()
+                .thenApply(results -> results.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, result -> result.getValue().offset())));
     }
 }
