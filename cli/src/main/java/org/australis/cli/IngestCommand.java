@@ -147,9 +147,9 @@ final class IngestCommand implements Callable<Integer> {
         KafkaInput topic = kafka.topic == null ? null : createKafkaInput(kafka.topic, options, messages);
         List<Input> inputs = follow && !paths.contains(InputFiles.STANDARD_INPUT)
                 ? List.of(Input.fromGrowingFile(paths.getFirst()))
-                : InputFiles.createIngestInputs(paths);
-        // A socket or topic does not repeat the rows that earlier runs have rejected.
-        OpenOption[] rejectsOptions = topic != null || listen.address != null
+                : InputFiles.createIngestInputs(paths, noSpool ? null : options.spoolRoot());
+        // Live input may not repeat the rows that earlier runs have rejected.
+        OpenOption[] rejectsOptions = options.mode() != IngestOptions.Mode.FILES
                 ? new OpenOption[] {StandardOpenOption.CREATE, StandardOpenOption.APPEND}
                 : new OpenOption[0];
         try (AustralisClient client = cluster.connect("source");

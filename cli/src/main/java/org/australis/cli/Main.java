@@ -1,6 +1,7 @@
 package org.australis.cli;
 
 import java.io.FileDescriptor;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
@@ -51,6 +52,8 @@ public final class Main {
                 System.exit(CommandLine.ExitCode.USAGE);
             }
         }
+        // A buffer would hold bytes of a pipe that neither this process nor its successor gets.
+        System.setIn(new FileInputStream(FileDescriptor.in));
         // Unlike System.out, this writer is UTF-8 in every locale, and its checkError detects a closed pipe.
         PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
         CommandLine commandLine = createCommandLine(arguments).setOut(output);

@@ -14,11 +14,13 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.australis.connectors.listen.ListenAddress;
 import org.australis.runtime.security.ClusterCredentials;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@code ingest --listen} on loopback. */
 @Timeout(180)
@@ -112,6 +114,35 @@ class ListenCommandTest extends SingleNodeFixture {
                 trusted.getOutputStream().write(formatRows("1,1,10", "9,1,90").getBytes(StandardCharsets.UTF_8));
                 assertThat(readRecordUntil("tls", 8)).isEqualTo("1,11,10");
             }
+        }
+    }
+
+    @Test
+    void aKeyThatOthersCanReadIsRefused() throws IOException {
+        createTable("exposed", 1);
+        Path key = Files.writeString(directory.resolve("exposed.key"), "key");
+        Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-r--r--"));
+        runCommand(
+                        "ingest",
+                        "exposed",
+                        "--listen=tls://0",
+                        "--listen-key",
+                        key,
+                        "--listen-cert",
+                        key,
+                        "--listen-ca",
+                        key)
+                .assertFailure("chmod 600");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K30", withExceptions = AssertionError.class)
+    void aLoopbackSenderWithoutCredentialsIsRefused() throws Exception {
+        createTable("anonymous", 1);
+        try (CommandProcess ingest = startCommand("ingest", "anonymous", "--listen=0")) {
+            sendText(new Socket(LOOPBACK, waitForPort(ingest)), formatRows("1,1,10"));
+            assertThat(ingest.waitForOutput("refused connection|rows read 1").group())
+                    .isEqualTo("refused connection");
         }
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sources after the cluster is restored from a copy that lacks acknowledged rows. */
 @Timeout(120)
@@ -129,6 +130,56 @@ class RestoredClusterTest extends SingleNodeFixture {
                         .errors())
                 .doesNotContain("lacks");
         assertThat(readRecordUntil("repeated", 5)).isEqualTo("1,11,10 2,12,30");
+    }
+
+    @Test
+    void aRunningAgentFillsTheHoleFromItsFile() throws Exception {
+        createTable("refilled", 1);
+        Path file = Files.writeString(directory.resolve("refilled.csv"), formatRows("1,1,10") + formatMarker(2));
+        try (CommandProcess ingest = startCommand("ingest", "refilled", file, "--follow", "--marker=#end")) {
+            readRecordUntil("refilled", 2);
+            restartNode(this::saveCopy);
+            appendText(file, formatTime(3) + ",1,30\n" + formatMarker(5));
+            ingest.waitForOutput("acknowledged 2; boundary " + formatTime(5));
+            restartNode(this::restoreCopy);
+            appendText(file, formatMarker(6));
+            assertThat(readRecordUntil("refilled", 6)).isEqualTo("1,11,10 1,11,30");
+        }
+    }
+
+    @Test
+    void resumeFillsTheEndOfAHoleThatARunWithAnotherSpoolHasLeft() throws Exception {
+        createTable("custom", 1);
+        ingestRow("custom", "1,1,10", 2);
+        restartNode(this::saveCopy);
+        runWithInput(
+                        formatRows("3,1,30"),
+                        "ingest",
+                        "custom",
+                        "--until",
+                        formatTime(5),
+                        "--spool",
+                        copy.resolve("spool"))
+                .assertSuccess();
+        restartNode(this::restoreCopy);
+        assertThat(ingestRow("custom", "6,1,60", 7)).contains("lacks");
+        assertThat(runCommand("ingest", "custom", writeFile("1,1,10", "3,1,30", "6,1,60"), "--resume")
+                        .assertSuccess()
+                        .errors())
+                .doesNotContain("lacks");
+        assertThat(readRecordUntil("custom", 7)).isEqualTo("1,11,10 1,11,30 1,11,60");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K5", withExceptions = AssertionError.class)
+    void aMachineWithoutStoredBoundariesLeavesTheLostSpanOpen() throws Exception {
+        createTable("elsewhere", 1);
+        ingestRow("elsewhere", "1,1,10", 2);
+        restartNode(this::saveCopy);
+        ingestRow("elsewhere", "2,1,30", 5);
+        restartNode(this::restoreCopy);
+        Directories.deleteRecursively(directory.resolve("boundaries"));
+        assertThat(ingestRow("elsewhere", "6,1,60", 7)).contains("lacks");
     }
 
     @Test

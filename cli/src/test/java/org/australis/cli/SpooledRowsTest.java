@@ -9,9 +9,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No error or second run loses a spooled row or sends it twice. Streams 1 and 2 have the sites 11 and 12. */
 @Timeout(60)
@@ -155,6 +157,84 @@ class SpooledRowsTest extends SingleNodeFixture {
             runCommand("ingest", "divided", writeFile("5,2,50"), "--close").assertSuccess();
             assertThat(readRecordUntil("divided", 8)).isEqualTo("1,11,10 1,11,30 2,12,31 2,12,50");
         }
+    }
+
+    @Test
+    void closingOneStreamDoesNotRefuseTheRowsOfAnother() throws Exception {
+        createTable("halved", 1, 2);
+        Path file = writeFile("1,1,10", "3,1,30", "3,2,31");
+        try (CommandProcess agent = startFollowing("halved", file, "--all-streams")) {
+            runCommand("sql", "-e", "ALTER STREAM '2' INTO halved CLOSE").assertSuccess();
+            appendText(file, formatTime(6) + ",1,60\n");
+            agent.waitForOutput("halved.abandoned.jsonl");
+            assertThat(readRecordUntil("halved", 5)).isEqualTo("1,11,10 1,11,30");
+        }
+    }
+
+    @Test
+    void aStreamContinuesAfterWhatAnotherSourceHasSentSinceTheStart() throws Exception {
+        createTable("backfilled", 1, 2);
+        Path file = writeFile("1,1,10", "3,1,30");
+        try (CommandProcess agent = startCommand("ingest", "backfilled", file, "--follow")) {
+            agent.waitForOutput("acknowledged 1");
+            String segment = "{\"stream\":\"2\",\"from\":null,\"to\":\"%s\",\"rows\":[{\"ts\":\"%s\",\"n\":20}]}";
+            assertThat(postSegments("backfilled", segment.formatted(formatTime(3), formatTime(2)))
+                            .statusCode())
+                    .isEqualTo(200);
+            appendText(file, formatTime(4) + ",2,40\n" + formatTime(6) + ",2,60\n");
+            agent.waitForOutput("acknowledged 3");
+            assertThat(readRecordUntil("backfilled", 5)).isEqualTo("1,11,10 2,12,20 1,11,30 2,12,40");
+        }
+    }
+
+    @Test
+    void emptyInputDoesNotEndTheBlockOfAnEarlierRun() throws Exception {
+        createTable("drained", 1);
+        Path file = writeFile("1,1,10", "4,1,40");
+        appendText(file, "#end " + formatTime(2) + "\n");
+        startFollowing("drained", file, "--marker=#end").close();
+        assertThat(runWithInput("", "ingest", "drained").assertSuccess().errors())
+                .contains("incomplete block");
+        assertThat(closeAndReadRecord("drained", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,40");
+    }
+
+    @Test
+    void aRestartKeepsTheRejectsOfStandardInput() {
+        createTable("rejecting", 1);
+        Path rejects = directory.resolve("rejects.jsonl");
+        for (String row : List.of("1,1,x", "2,1,y")) {
+            runWithInput(formatRows(row), "ingest", "rejecting", "--on-error=skip", "--rejects", rejects)
+                    .assertSuccess();
+        }
+        assertThat(rejects).content().hasLineCount(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K6", withExceptions = AssertionError.class)
+    void equalRowsOnBothSidesOfACrashCountTwice() throws Exception {
+        createTable("twins", 1);
+        startFollowing("twins", writeFile("1,1,10", "3,1,30")).close();
+        assertThat(closeAndReadRecord("twins", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,30");
+    }
+
+    @Test
+    void aRowOfASiteThatTheTokenLacksIsABadRow() {
+        createTable("restricted", 1, 2);
+        Path token = directory.resolve("site.token");
+        runCommand("token", "create", "site", "--role=ingest", "--site=11", "-o", token)
+                .assertSuccess();
+        assertThat(runWithInput(
+                                formatRows("1,1,10", "1,2,11"),
+                                "ingest",
+                                "restricted",
+                                "--token-file",
+                                token,
+                                "--on-error=skip")
+                        .assertSuccess()
+                        .errors())
+                .contains("not a stream of the token's sites");
+        runWithInput("", "ingest", "restricted", "--all-streams", "--close").assertSuccess();
+        assertThat(readRecord("restricted")).isEqualTo("1,11,10");
     }
 
     /** Returns an agent that has committed the span before second 2. */

@@ -2,6 +2,7 @@ package org.australis.ingest;
 
 import static org.australis.core.time.Timestamps.MILLISECOND;
 import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.ingest.IngestCluster.HOME;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -213,7 +214,8 @@ final class IngestCluster {
                 membersByRegion,
                 0,
                 false,
-                0);
+                0,
+                List.of());
     }
 
     private boolean reachesCatalog(String node) {

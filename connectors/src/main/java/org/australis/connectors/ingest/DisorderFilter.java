@@ -3,8 +3,6 @@ package org.australis.connectors.ingest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
@@ -21,14 +19,11 @@ public final class DisorderFilter {
     /** The origin of a boundary that follows the clock. */
     public static final String CLOCK_ORIGIN = "--max-lag";
 
-    /** Bounds the memory while a sender is down. */
-    private static final int MAX_INCOMPLETE_MARKER_COUNT = 100_000;
-
     private final String timeColumn;
     private final long maxDisorderNanos;
-    private final int senderCount;
+
     private final ChunkFilter chunkFilter;
-    private final NavigableMap<Long, Integer> markerCounts = new TreeMap<>();
+    private final MarkerTracker markers;
     private long latestTime = Timestamps.BEGINNING;
     private long declaredBoundary = Timestamps.BEGINNING;
     private String boundaryOrigin = "";
@@ -38,7 +33,7 @@ public final class DisorderFilter {
         this.chunkFilter = chunkFilter;
         timeColumn = table.schema().getField(table.timeColumn()).name();
         this.maxDisorderNanos = maxDisorderNanos;
-        this.senderCount = senderCount;
+        markers = new MarkerTracker(senderCount);
     }
 
     /** Returns the time before which no more rows are accepted. */
@@ -66,7 +61,9 @@ public final class DisorderFilter {
     /** Returns the accepted rows of a chunk, and passes on its bad and late rows in line order. */
     public Batch filterRows(RowChunk readChunk, Consumer<Rejection> rejectionConsumer) {
         RowChunk chunk = chunkFilter.filterChunk(readChunk);
-        chunk.getMarker().ifPresent(this::addMarker);
+        markers.addChunk(chunk)
+                .ifPresent(time -> advanceBoundary(
+                        time == RowChunk.AFTER_LATEST_ROW ? Timestamps.add(latestTime, 1) : time, "a marker"));
         Batch rows = chunk.getRows();
         List<Rejection> rejections = new ArrayList<>(chunk.getRejections());
         List<Rejection> clockRejections = new ArrayList<>();
@@ -87,15 +84,6 @@ public final class DisorderFilter {
         chunkFilter.storeClockRejections(clockRejections);
         rejections.stream().sorted(Comparator.comparingLong(Rejection::line)).forEach(rejectionConsumer);
         return acceptedCount == rows.rowCount() ? rows : rows.gather(acceptedRows, acceptedCount);
-    }
-
-    private void addMarker(long time) {
-        if (markerCounts.merge(time, 1, Integer::sum) == senderCount) {
-            markerCounts.headMap(time, true).clear();
-            advanceBoundary(time == RowChunk.AFTER_LATEST_ROW ? Timestamps.add(latestTime, 1) : time, "a marker");
-        } else if (markerCounts.size() > MAX_INCOMPLETE_MARKER_COUNT) {
-            markerCounts.pollFirstEntry();
-        }
     }
 
     static String describeBoundaryViolation(long time, long boundary, String origin) {

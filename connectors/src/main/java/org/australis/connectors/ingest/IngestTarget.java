@@ -32,7 +32,7 @@ final class IngestTarget {
     private final TableDescription description;
     private final long nodeClockOffset;
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
-    private final Map<String, StreamStatus> statuses = new HashMap<>();
+    private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
     /** Each stream that was created before this time is known. */
     private long descriptionNanos = System.nanoTime();
 
@@ -110,6 +110,14 @@ final class IngestTarget {
             throw AustralisException.invalid("table '" + getTable().name() + "' has " + streamsByValue.size()
                     + " streams and no stream_column; name one stream with --stream");
         }
+        for (StreamDescription stream : streams) {
+            if (!description.permitsStream(stream)) {
+                throw new AustralisException(
+                        AustralisException.Code.FORBIDDEN,
+                        "the token is for sites " + description.callerSites()
+                                + ", which does not permit sending to stream '" + stream.name() + "'");
+            }
+        }
         return streams;
     }
 
@@ -119,16 +127,23 @@ final class IngestTarget {
      */
     StreamAssigner createAssigner(List<StreamDescription> selectedStreams, IngestOptions options) {
         List<StreamDescription> streams = selectedStreams.isEmpty() ? description.streams() : selectedStreams;
+        String unknownStreamCause = description.callerSites().isEmpty()
+                ? describeUnknownStream()
+                : "is not a stream of the token's sites " + description.callerSites();
         return new StreamAssigner(
                 getTable(),
-                streams,
+                streams.stream().filter(description::permitsStream).toList(),
                 streams.size() == 1 ? streams.getFirst() : null,
-                streams.size() == streamsByValue.size() ? describeUnknownStream() : "is not listed in --stream",
+                streams.size() == streamsByValue.size() ? unknownStreamCause : "is not listed in --stream",
                 (value, readNanos) -> {
                     // A socket that waited through an outage would lose its other rows.
                     StreamDescription stream =
                             findStream(value, readNanos, options.mode() != IngestOptions.Mode.UNREPEATABLE);
-                    return stream != null && options.streams().matchesStream(stream) ? stream : null;
+                    return stream != null
+                                    && description.permitsStream(stream)
+                                    && options.streams().matchesStream(stream)
+                            ? stream
+                            : null;
                 });
     }
 
@@ -136,6 +151,20 @@ final class IngestTarget {
     StreamStatus fetchInitialStatus(StreamDescription stream) throws InterruptedException {
         StreamStatus known = statuses.get(stream.name());
         return known != null ? known : retryCall(() -> fetchStatus(stream));
+    }
+
+    /** Waits until each of {@code streams} has a status. An earlier one serves if the cluster gives no current one. */
+    void refreshStatuses(List<StreamDescription> streams) throws InterruptedException {
+        try {
+            fetchStatuses();
+        } catch (AustralisException exception) {
+            if (exception.code() != AustralisException.Code.UNAVAILABLE) {
+                throw exception;
+            }
+        }
+        for (StreamDescription stream : streams) {
+            fetchInitialStatus(stream);
+        }
     }
 
     /** Returns the last status fetched, or null if no member of the stream's partition has answered. */

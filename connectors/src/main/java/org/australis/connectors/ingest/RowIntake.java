@@ -1,13 +1,16 @@
 package org.australis.connectors.ingest;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.australis.client.Source;
+import org.australis.connectors.input.InputLayout;
 import org.australis.connectors.input.Rejection;
 import org.australis.connectors.input.RowChunk;
 import org.australis.connectors.input.RowSorter;
@@ -20,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the rows of the input with those that earlier runs have left, and holds them until a boundary passes them. */
 final class RowIntake implements ChunkFilter {
+    /** How long read rows wait for the status of a new stream before they are spooled without it. */
+    private static final long STATUS_TIMEOUT_NANOS = 200 * Timestamps.MILLISECOND;
+
+    private static final long MAX_UNRESOLVED_BYTES = RowSorter.MAX_BYTES / 4;
+
     final SegmentCutter cutter;
     final RowSorter sorter = new RowSorter(RowSorter.MAX_BYTES);
     private final IngestTarget target;
@@ -32,12 +40,21 @@ final class RowIntake implements ChunkFilter {
     private final boolean skipsBadRows;
     private final List<String> unlistedStreams = new ArrayList<>();
     /** The streams whose held rows stay in the recovered spools, until the input shows whether it replaces them. */
-    private final List<StreamCursor> unrecoveredCursors = new ArrayList<>();
+    private final List<String> unrecoveredStreams = new ArrayList<>();
+
+    private final StreamResolver resolver;
+    /** The recovered rows, by stream, and the read rows that are spooled but wait for the status of a stream. */
+    private final Map<String, Batch> unresolvedHeldRows = new HashMap<>();
+
+    private final Deque<Batch> unresolvedRows = new ArrayDeque<>();
+    /** Removes the rows that a recovered spool has from those that are spooled. */
+    private final RepeatedRowFilter spooledRowFilter = new RepeatedRowFilter();
 
     private final RepeatedRowFilter repeatedRowFilter = new RepeatedRowFilter();
     /** The time of the first row in input order, or END. */
     private long firstRowTime = Timestamps.END;
 
+    private long unresolvedBytes;
     private long recoveredRowsEnd = Timestamps.BEGINNING;
 
     RowIntake(
@@ -58,18 +75,26 @@ final class RowIntake implements ChunkFilter {
         this.skewFilter = skewFilter;
         this.skipsBadRows = skipsBadRows;
         cutter = new SegmentCutter(target.getTable(), options.skipsCommittedSpans());
+        resolver = new StreamResolver(target, recovery, cutter);
     }
 
     void addStreams(List<StreamDescription> streams) throws InterruptedException {
-        if (streams.isEmpty()) {
-            return;
+        acquireStreams(streams, Long.MAX_VALUE);
+    }
+
+    /** Returns whether every stream has its status, without which no segment can be cut. */
+    boolean tryResolveStreams(long timeoutNanos) throws InterruptedException {
+        resolver.resolveStreams(timeoutNanos);
+        if (resolver.hasUnresolvedStreams()) {
+            return false;
         }
-        List<String> names = streams.stream().map(StreamDescription::name).toList();
-        recovery.acquireStreams(names);
-        for (StreamDescription stream : streams) {
-            unrecoveredCursors.add(cutter.addStream(stream, recovery.resumeStream(stream)));
+        sortHeldRows();
+        while (!unresolvedRows.isEmpty()) {
+            sorter.addRows(
+                    repeatedRowFilter.removeRepeatedRows(announceRows(removeLateRows(unresolvedRows.removeFirst()))));
         }
-        unlistedStreams.addAll(names);
+        unresolvedBytes = 0;
+        return true;
     }
 
     @Override
@@ -84,7 +109,7 @@ final class RowIntake implements ChunkFilter {
             firstRowTime = rows.times()[0];
             storeInputState(RunDirectory.Failure.NONE);
         }
-        if (!isSocket() && !(skipsBadRows && options.isPipeOrFollowedFile())) {
+        if (!mayRejectLateRows()) {
             return chunk;
         }
         try {
@@ -94,7 +119,7 @@ final class RowIntake implements ChunkFilter {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
         }
-        return continuesInput() ? rejectLateRows(chunk) : chunk;
+        return continuesInput() && !resolver.hasUnresolvedStreams() ? rejectLateRows(chunk) : chunk;
     }
 
     @Override
@@ -108,30 +133,35 @@ final class RowIntake implements ChunkFilter {
         }
         addNewStreams(readRows);
         recoverHeldRows(Timestamps.END);
-        cutter.recordInput(readRows);
-        Batch rows = options.skipsCommittedSpans() ? skipPresentRows(readRows) : readRows;
-        for (int row = 0; row < rows.rowCount(); row++) {
-            getCursor(rows, row).announceRow(rows.times()[row]);
-        }
-        Batch newRows = repeatedRowFilter.removeRepeatedRows(rows);
-        if (!newRows.isEmpty()) {
-            listNewStreams();
-            source.holdRows(newRows);
-            sorter.addRows(newRows);
+        if (tryResolveStreams(unresolvedBytes < MAX_UNRESOLVED_BYTES ? 0 : Long.MAX_VALUE)) {
+            Batch rows = announceRows(removeLateRows(readRows));
+            spoolRows(rows);
+            sorter.addRows(repeatedRowFilter.removeRepeatedRows(rows));
+        } else {
+            spoolRows(readRows);
+            unresolvedRows.add(readRows);
+            unresolvedBytes += readRows.estimateBytes();
         }
         progress.addReadRows(readRows.rowCount());
     }
 
     /** Takes the held rows of the recovered spools, if {@code boundary} passes one of them. */
     void recoverHeldRows(long boundary) {
-        if (unrecoveredCursors.isEmpty() || boundary < recovery.findHeldStart()) {
+        if (unrecoveredStreams.isEmpty() || boundary < recovery.findHeldStart()) {
             return;
         }
         if (options.mode() == IngestOptions.Mode.FILES || options.isPipeOrFollowedFile()) {
             recovery.rejectCorrectedRows(firstRowTime);
         }
-        unrecoveredCursors.forEach(this::takeHeldRows);
-        unrecoveredCursors.clear();
+        for (String stream : unrecoveredStreams) {
+            Batch rows = recovery.takeHeldRows(stream);
+            if (!rows.isEmpty()) {
+                spooledRowFilter.addRecoveredRows(rows);
+                unresolvedHeldRows.put(stream, rows);
+            }
+        }
+        unrecoveredStreams.clear();
+        sortHeldRows();
     }
 
     /** Returns the nanosecond after the latest row that was taken from a recovered spool, or BEGINNING. */
@@ -156,6 +186,54 @@ final class RowIntake implements ChunkFilter {
         }
     }
 
+    private void acquireStreams(List<StreamDescription> streams, long timeoutNanos) throws InterruptedException {
+        if (!streams.isEmpty()) {
+            resolver.acquireStreams(streams);
+            List<String> names = streams.stream().map(StreamDescription::name).toList();
+            unrecoveredStreams.addAll(names);
+            unlistedStreams.addAll(names);
+            resolver.resolveStreams(timeoutNanos);
+        }
+    }
+
+    /** Returns the rows to send. */
+    private Batch announceRows(Batch readRows) {
+        cutter.recordInput(readRows);
+        Batch rows = options.skipsCommittedSpans() ? skipPresentRows(readRows) : readRows;
+        for (int row = 0; row < rows.rowCount(); row++) {
+            getCursor(rows, row).announceRow(rows.times()[row]);
+        }
+        return rows;
+    }
+
+    private void spoolRows(Batch rows) {
+        Batch newRows = spooledRowFilter.removeRepeatedRows(rows);
+        if (!newRows.isEmpty()) {
+            listNewStreams();
+            source.holdRows(newRows);
+        }
+    }
+
+    /** Removes the late rows that have passed {@link #filterChunk} while a stream had no status. */
+    private Batch removeLateRows(Batch rows) {
+        if (!mayRejectLateRows() || !continuesInput()) {
+            return rows;
+        }
+        IntArrayList timelyIndexes = new IntArrayList();
+        IntArrayList lateIndexes = new IntArrayList();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            boolean isLate = describeLateRow(getCursor(rows, row).resumePoint, rows.times()[row]) != null;
+            (isLate ? lateIndexes : timelyIndexes).add(row);
+        }
+        progress.storeRejectedRows(
+                SegmentCutter.selectRows(rows, lateIndexes), "rows are behind the boundary of an earlier run");
+        return SegmentCutter.selectRows(rows, timelyIndexes);
+    }
+
+    private boolean mayRejectLateRows() {
+        return isSocket() || (skipsBadRows && options.isPipeOrFollowedFile());
+    }
+
     private boolean isSocket() {
         return options.mode() == IngestOptions.Mode.UNREPEATABLE;
     }
@@ -166,7 +244,12 @@ final class RowIntake implements ChunkFilter {
 
     private void storeInputState(RunDirectory.Failure failure) {
         if (directory != null && firstRowTime != Timestamps.END) {
-            directory.storeInputState(new RunDirectory.InputState(firstRowTime, failure));
+            directory.storeInputState(new RunDirectory.InputState(
+                    firstRowTime,
+                    InputLayout.fromOptions(target.getTable(), options.layoutOptions())
+                                    .marker()
+                            != null,
+                    failure));
         }
     }
 
@@ -202,22 +285,26 @@ final class RowIntake implements ChunkFilter {
     }
 
     private void addNewStreams(Batch rows) throws InterruptedException {
-        Set<StreamDescription> streams = new LinkedHashSet<>();
-        for (int row = 0; row < rows.rowCount(); row++) {
-            if (cutter.findCursor(rows, row) == null) {
-                streams.add(target.getStream(cutter.readStreamValue(rows, row)));
-            }
-        }
-        addStreams(List.copyOf(streams));
+        acquireStreams(resolver.listNewStreams(rows), directory == null ? Long.MAX_VALUE : STATUS_TIMEOUT_NANOS);
     }
 
     private StreamCursor getCursor(Batch rows, int row) {
         return Objects.requireNonNull(cutter.findCursor(rows, row));
     }
 
-    private void takeHeldRows(StreamCursor cursor) {
-        ResumePoint point = cursor.resumePoint;
-        Batch heldRows = recovery.takeHeldRows(cursor.stream.name());
+    private void sortHeldRows() {
+        if (unresolvedHeldRows.isEmpty()) {
+            return;
+        }
+        for (StreamCursor cursor : cutter.listCursors()) {
+            Batch rows = unresolvedHeldRows.remove(cursor.stream.name());
+            if (rows != null) {
+                sortHeldRows(cursor.resumePoint, rows);
+            }
+        }
+    }
+
+    private void sortHeldRows(ResumePoint point, Batch heldRows) {
         Batch newRows = heldRows.slice(point.boundary(), Timestamps.END);
         sorter.addRows(newRows);
         repeatedRowFilter.addRecoveredRows(newRows);

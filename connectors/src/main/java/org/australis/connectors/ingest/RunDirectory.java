@@ -40,7 +40,7 @@ record RunDirectory(Path path, Set<String> encodedStreams) {
     }
 
     /** {@code firstRowTime}, in input order, tells a later run whether its own input repeats or continues this one. */
-    record InputState(long firstRowTime, Failure failure) {}
+    record InputState(long firstRowTime, boolean hasMarkers, Failure failure) {}
 
     static RunDirectory selectNew(Path root, String table) {
         String name = String.format(

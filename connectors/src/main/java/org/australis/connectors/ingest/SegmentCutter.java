@@ -48,10 +48,10 @@ final class SegmentCutter {
     }
 
     /** Makes a stream take part in all later segments. */
-    StreamCursor addStream(StreamDescription stream, ResumePoint resumePoint) {
-        StreamCursor cursor = new StreamCursor(stream, resumePoint, skipsPresentSpans);
-        cursorsByValue.put(StreamAssigner.convertStreamName(table, stream.name()), cursor);
-        return cursor;
+    void addStream(StreamDescription stream, ResumePoint resumePoint) {
+        cursorsByValue.put(
+                StreamAssigner.convertStreamName(table, stream.name()),
+                new StreamCursor(stream, resumePoint, skipsPresentSpans));
     }
 
     Collection<StreamCursor> listCursors() {

@@ -156,6 +156,13 @@ final class SpoolRecovery implements AutoCloseable {
         });
     }
 
+    /** Returns whether held rows wait for the marker of their block. */
+    boolean hasIncompleteBlock() {
+        return openSpools.values().stream()
+                .anyMatch(spool ->
+                        spool.inputState != null && spool.inputState.hasMarkers() && !spool.heldRows.isEmpty());
+    }
+
     /** Returns the time of the earliest held row that is not taken, or END. */
     long findHeldStart() {
         return openSpools.values().stream()
@@ -253,7 +260,8 @@ final class SpoolRecovery implements AutoCloseable {
         locks.close();
         remainingStreams.forEach((path, streams) -> {
             if (!streams.isEmpty()) {
-                messages.accept(path + " keeps rows for the next ingest of the streams " + streams);
+                messages.accept(path + " keeps rows for the next ingest of the streams " + streams
+                        + ". Those of an incomplete block need further input or, if it has no more rows, --until");
             }
         });
     }

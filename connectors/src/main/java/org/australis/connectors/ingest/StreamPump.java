@@ -73,6 +73,10 @@ final class StreamPump {
         long sendDeadlineNanos = System.nanoTime();
         long heldBytesAfterSend = 0;
         while (!feed.hasEnded() || sentBoundary < findCompleteTime(feed)) {
+            if (!intake.tryResolveStreams(0)) {
+                readRows(feed, BOUNDARY_INTERVAL_NANOS, rejections);
+                continue;
+            }
             long completeTime = findCompleteTime(feed);
             long pacedTime = computePacedTime(completeTime);
             long timeoutNanos = sendDeadlineNanos - System.nanoTime();
@@ -162,12 +166,17 @@ final class StreamPump {
     }
 
     /** Once the feed has ended, this includes the skipped rows, and the recovered ones, which may lie after the input. */
-    private long findCompleteTime(RowFeed feed) {
+    private long findCompleteTime(RowFeed feed) throws InterruptedException {
         if (!feed.hasEnded()) {
             return feed.getBoundary();
         }
+        intake.tryResolveStreams(Long.MAX_VALUE);
         cutter.endInput(Math.max(feed.getBoundary(), options.finalBoundary()));
-        intake.recoverHeldRows(Timestamps.END);
+        // The end of an empty input is not the end of an earlier run's block.
+        boolean keepsBlock = cutter.getInputRowsEnd() == Timestamps.BEGINNING
+                && options.finalBoundary() == Timestamps.BEGINNING
+                && recovery.hasIncompleteBlock();
+        intake.recoverHeldRows(keepsBlock ? feed.getBoundary() : Timestamps.END);
         return Math.max(feed.getBoundary(), Math.max(sorter.getRowsEnd(), cutter.getInputRowsEnd()));
     }
 

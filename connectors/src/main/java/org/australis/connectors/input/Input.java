@@ -14,11 +14,21 @@ import org.australis.core.AustralisException;
  *
  * @param name how error messages refer to it
  * @param filename the value of {@code filename} in a {@code set} expression
- * @param isPipe whether the end of the input may be the crash of its producer
+ *
  */
-public record Input(String name, String filename, Content content, boolean isPipe) {
+public record Input(String name, String filename, Content content, Framing framing) {
+    /** Where the bytes of an input may end. */
+    public enum Framing {
+        /** The last line needs no terminator. */
+        FILE,
+        /** The end may be the crash of the producer, within a record. */
+        PIPE,
+        /** Each read ends with a whole record. */
+        DATAGRAMS
+    }
+
     public Input(String name, String filename, Content content) {
-        this(name, filename, content, false);
+        this(name, filename, content, Framing.FILE);
     }
 
     /** Reads an input to its end, and submits its chunks to the context. */
@@ -48,12 +58,11 @@ public record Input(String name, String filename, Content content, boolean isPip
 
     /** Returns the input under the name of one of its parts, such as a connection. */
     public Input withName(String partName) {
-        return new Input(partName, filename, content, isPipe);
+        return new Input(partName, filename, content, framing);
     }
 
-    /** Returns an input that fails if it ends within a record. */
-    public Input toPipe() {
-        return new Input(name, filename, content, true);
+    public Input withFraming(Framing newFraming) {
+        return new Input(name, filename, content, newFraming);
     }
 
     private static Input fromPath(Path path, Content content) {

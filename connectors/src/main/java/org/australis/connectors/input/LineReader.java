@@ -59,6 +59,11 @@ final class LineReader {
         return joinsObjects ? readIndentedObject(first) : first;
     }
 
+    /** Returns whether the record of the last line can continue on the next one. */
+    boolean mayContinueRecord() {
+        return input.framing() != Input.Framing.DATAGRAMS || start + (afterCarriageReturn ? 1 : 0) < end;
+    }
+
     /** Returns whether some, but not all, lines of an indented object have been read. */
     boolean isInsideObject() {
         return isInsideObject;
@@ -109,7 +114,7 @@ final class LineReader {
         TextRecord line = decodeLine(++lineCount, buffer, start, length);
         start += length;
         if (start == end
-                && input.isPipe()
+                && input.framing() == Input.Framing.PIPE
                 && !isCompleteWithoutTerminator(line.text().strip())) {
             throw input.createError(
                     lineCount,

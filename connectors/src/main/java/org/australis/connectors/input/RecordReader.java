@@ -119,12 +119,15 @@ final class RecordReader {
         return lines.readLine();
     }
 
-    /** An unclosed quote fails the whole input, since the records after it cannot be told apart. */
+    /** An unclosed quote fails the whole input, since the records after it cannot be told apart. In a datagram, it makes a bad row. */
     private TextRecord readQuotedLines(TextRecord first, LineReader lines) throws IOException {
         openQuoteLine = first;
         StringBuilder text = new StringBuilder(first.text());
         boolean validUtf8 = first.validUtf8();
-        for (TextRecord line; text.length() <= LineReader.MAX_RECORD_BYTES && (line = lines.readLine()) != null; ) {
+        for (TextRecord line;
+                text.length() <= LineReader.MAX_RECORD_BYTES
+                        && lines.mayContinueRecord()
+                        && (line = lines.readLine()) != null; ) {
             text.append('\n').append(line.text());
             validUtf8 &= line.validUtf8();
             if (Delimiter.hasOddQuoteCount(line.text())) {
@@ -132,7 +135,11 @@ final class RecordReader {
                 return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
             }
         }
-        throw createQuoteError(first);
+        if (lines.mayContinueRecord()) {
+            throw createQuoteError(first);
+        }
+        openQuoteLine = null;
+        return new TextRecord(first.lineNumber(), text.toString(), validUtf8);
     }
 
     private void addRecord(TextRecord source) {

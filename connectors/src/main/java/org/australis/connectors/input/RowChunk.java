@@ -17,6 +17,7 @@ public final class RowChunk {
     /** The boundary of a marker that has no time. */
     public static final long AFTER_LATEST_ROW = Timestamps.BEGINNING;
 
+    public static final long NO_CONNECTION = 0;
     public static final RowChunk EMPTY = new RowChunk("", Batch.EMPTY, List.of(), List.of());
 
     private final String inputName;
@@ -24,9 +25,11 @@ public final class RowChunk {
     private final List<TextRecord> rowRecords;
     private final List<Rejection> rejections;
     private final OptionalLong marker;
+    private final long connection;
+    private final boolean endsConnection;
 
     RowChunk(String inputName, Batch rows, List<TextRecord> rowRecords, List<Rejection> rejections) {
-        this(inputName, rows, rowRecords, rejections, OptionalLong.empty());
+        this(inputName, rows, rowRecords, rejections, OptionalLong.empty(), NO_CONNECTION, false);
     }
 
     private RowChunk(
@@ -34,7 +37,11 @@ public final class RowChunk {
             Batch rows,
             List<TextRecord> rowRecords,
             List<Rejection> rejections,
-            OptionalLong marker) {
+            OptionalLong marker,
+            long connection,
+            boolean endsConnection) {
+        this.connection = connection;
+        this.endsConnection = endsConnection;
         this.marker = marker;
         this.inputName = inputName;
         this.rows = rows;
@@ -43,11 +50,25 @@ public final class RowChunk {
     }
 
     static RowChunk createMarker(TextRecord line, long boundary) {
-        return new RowChunk("marker", Batch.EMPTY, List.of(line), List.of(), OptionalLong.of(boundary));
+        return new RowChunk(
+                "marker", Batch.EMPTY, List.of(line), List.of(), OptionalLong.of(boundary), NO_CONNECTION, false);
     }
 
     public static RowChunk createRejected(Rejection rejection) {
         return new RowChunk(rejection.file(), Batch.EMPTY, List.of(), List.of(rejection));
+    }
+
+    /** Returns the chunk as one of a connection. They are numbered from 1 in the order of their arrival. */
+    public RowChunk withConnection(long number, boolean isLast) {
+        return new RowChunk(inputName, rows, rowRecords, rejections, marker, number, isLast);
+    }
+
+    public long getConnection() {
+        return connection;
+    }
+
+    public boolean endsConnection() {
+        return endsConnection;
     }
 
     /** Returns the boundary, if this chunk is a marker. */

@@ -51,18 +51,20 @@ final class TcpListener implements SocketListener {
 
     @Override
     public void readChunks(Input input, InputContext context) throws IOException {
-        while (true) {
+        for (long number = 1; ; number++) {
             Socket socket = context.activity().waitForInput(server::accept);
             connections.add(socket);
             Input connection = input.withName(
                     "connection from " + socket.getInetAddress().getHostAddress() + ":" + socket.getPort());
             if (authenticateSender(socket, connection)) {
                 acquirePermit(connection);
+                long connectionNumber = number;
+                context.tasks().accept(() -> RowChunk.EMPTY.withConnection(connectionNumber, false));
                 context.activity().addBusyThread();
                 Thread.ofPlatform()
                         .daemon()
                         .name("input-connection")
-                        .start(() -> serveConnection(socket, connection, context));
+                        .start(() -> serveConnection(socket, connection, connectionNumber, context));
             }
         }
     }
@@ -106,9 +108,16 @@ final class TcpListener implements SocketListener {
         }
     }
 
-    private void serveConnection(Socket socket, Input connection, InputContext context) {
+    private void serveConnection(Socket socket, Input connection, long number, InputContext context) {
         try {
-            readConnection(socket, connection, context);
+            readConnection(
+                    socket,
+                    connection,
+                    new InputContext(
+                            context.rules(),
+                            context.activity(),
+                            task -> context.tasks().accept(() -> task.get().withConnection(number, false))));
+            context.tasks().accept(() -> RowChunk.EMPTY.withConnection(number, true));
         } catch (CancellationException _) {
             // The reader is closed, so the command is ending.
         } finally {

@@ -65,11 +65,20 @@ final class UdpListener implements SocketListener {
             ByteBuffer target = ByteBuffer.wrap(buffer, offset, length);
             for (byte[] next = takeDatagram();
                     next != null;
-                    next = target.remaining() > MAX_DATAGRAM_BYTES ? datagrams.poll() : null) {
+                    next = target.remaining() > MAX_DATAGRAM_BYTES && !hasOpenQuote(next) ? datagrams.poll() : null) {
                 target.put(next);
                 freeBytes.release(next.length + DATAGRAM_OVERHEAD_BYTES);
             }
             return target.position() - offset;
+        }
+
+        /** Such a datagram ends a read, so that its quoted field does not extend into the next one. */
+        private static boolean hasOpenQuote(byte[] datagram) {
+            boolean isOpen = false;
+            for (byte value : datagram) {
+                isOpen ^= value == '"';
+            }
+            return isOpen;
         }
 
         private byte[] takeDatagram() throws IOException {
@@ -118,7 +127,7 @@ final class UdpListener implements SocketListener {
 
     @Override
     public void readChunks(Input input, InputContext context) throws IOException {
-        context.readText(input, new DatagramStream(context));
+        context.readText(input.withFraming(Input.Framing.DATAGRAMS), new DatagramStream(context));
     }
 
     @Override

@@ -27,6 +27,7 @@ import org.australis.protocol.admin.AdminMethods.SqlResponse;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.protocol.security.Principal;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 import org.australis.transport.Endpoint;
@@ -81,7 +82,7 @@ public final class AdminService {
         rpc.register(
                 COORDINATE_SQL,
                 request -> scripts.trackScript(request.requestId(), admitScript(request, this::coordinateSql)));
-        rpc.register(AdminMethods.DESCRIBE_TABLE, this::describeTable);
+        rpc.registerWithCaller(AdminMethods.DESCRIBE_TABLE, this::describeTable);
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
         rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
         rpc.register(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
@@ -147,7 +148,7 @@ public final class AdminService {
                         draft -> endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft))));
     }
 
-    private CompletableFuture<TableDescription> describeTable(NameRequest request) {
+    private CompletableFuture<TableDescription> describeTable(Principal caller, NameRequest request) {
         String name = request.name().toLowerCase(Locale.ROOT);
         long requestNanos = endpoint.monotonicNanos();
         return CatalogLookup.readSnapshotWith(catalog, TableEntry.KIND, name).thenApply(snapshot -> {
@@ -165,7 +166,8 @@ public final class AdminService {
                     membersByRegion,
                     endpoint.environment().clock().wallNanos(),
                     !catalog.isSynchronizedSince(requestNanos),
-                    TableIdentityEntry.findCreationTime(snapshot, name));
+                    TableIdentityEntry.findCreationTime(snapshot, name),
+                    caller.sites());
         });
     }
 

@@ -151,7 +151,13 @@ public final class AdminMethods {
             Map<String, List<String>> membersByRegion,
             long clockTime,
             boolean mayBeStale,
-            long creationTime) {}
+            long creationTime,
+            List<String> callerSites) {
+        /** Returns whether the sites of the caller's token, if it has any, include that of {@code stream}. */
+        public boolean permitsStream(StreamDescription stream) {
+            return callerSites.isEmpty() || callerSites.contains(stream.site());
+        }
+    }
 
     /** A stream. {@code site} is empty if it has none, and {@code start} is the time before which it has no rows. */
     public record StreamDescription(String name, String site, String region, long start) {}

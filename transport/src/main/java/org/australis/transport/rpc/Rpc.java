@@ -1,8 +1,10 @@
 package org.australis.transport.rpc;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.australis.protocol.RpcMethod;
+import org.australis.protocol.security.Principal;
 
 /** Calls methods of nodes, and serves the local ones. Futures complete on the event loop. */
 public interface Rpc {
@@ -13,4 +15,7 @@ public interface Rpc {
     <Q, R> CompletableFuture<R> call(String nodeName, RpcMethod<Q, R> method, Q request, long timeoutNanos);
 
     <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler);
+
+    /** Like {@link #register}, for a response that depends on the caller. */
+    <Q, R> void registerWithCaller(RpcMethod<Q, R> method, BiFunction<Principal, Q, CompletableFuture<R>> handler);
 }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Transport;
 import org.australis.core.wire.Json;
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class RpcServer implements SessionHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(RpcServer.class);
 
-    private record Registration(RpcMethod<?, ?> method, Function<byte[], CompletableFuture<?>> handler) {}
+    private record Registration(RpcMethod<?, ?> method, BiFunction<Principal, byte[], CompletableFuture<?>> handler) {}
 
     private final Consumer<Throwable> failureListener;
     private final Map<String, Registration> registrations = new HashMap<>();
@@ -31,9 +31,9 @@ final class RpcServer implements SessionHandler {
         this.failureListener = failureListener;
     }
 
-    <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
-        Registration registration =
-                new Registration(method, body -> handler.apply(Json.decode(body, method.requestType())));
+    <Q, R> void register(RpcMethod<Q, R> method, BiFunction<Principal, Q, CompletableFuture<R>> handler) {
+        Registration registration = new Registration(
+                method, (caller, body) -> handler.apply(caller, Json.decode(body, method.requestType())));
         if (registrations.putIfAbsent(method.name(), registration) != null) {
             throw new IllegalStateException("method " + method.name() + " already has a handler");
         }
@@ -63,7 +63,7 @@ final class RpcServer implements SessionHandler {
         }
         try {
             caller.requirePermission(registration.method().permission(), methodName);
-            return registration.handler().apply(body);
+            return registration.handler().apply(caller, body);
         } catch (RuntimeException exception) {
             return CompletableFuture.failedFuture(exception);
         }

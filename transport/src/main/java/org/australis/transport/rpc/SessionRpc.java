@@ -4,10 +4,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.australis.core.io.Scheduler;
 import org.australis.protocol.RpcMethod;
+import org.australis.protocol.security.Principal;
 import org.australis.transport.session.Messenger;
 import org.australis.transport.session.Service;
 
@@ -49,6 +51,12 @@ public final class SessionRpc implements Rpc {
 
     @Override
     public <Q, R> void register(RpcMethod<Q, R> method, Function<Q, CompletableFuture<R>> handler) {
+        server.register(method, (_, request) -> handler.apply(request));
+    }
+
+    @Override
+    public <Q, R> void registerWithCaller(
+            RpcMethod<Q, R> method, BiFunction<Principal, Q, CompletableFuture<R>> handler) {
         server.register(method, handler);
     }
 }

@@ -1,0 +1,121 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import org.australis.client.AustralisClient;
+import org.australis.client.Source;
+import org.australis.client.SourceOptions;
+import org.australis.client.StreamWriter;
+import org.australis.client.source.PauseHandler;
+import org.australis.core.batch.Batch;
+import org.australis.runtime.ClusterDirectory;
+import org.australis.server.NodeServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Sources whose segments cannot all commit at once. */
+@Timeout(90)
+class SourceOutageTest extends SingleNodeFixture {
+    @Test
+    void rowsAreSpooledWhileTheirStreamHasNoStatus() throws Exception {
+        createTable("unresolved", 1, 2);
+        Path file = writeFile();
+        try (CommandProcess agent = startCommand("ingest", "unresolved", file, "--follow")) {
+            agent.waitForOutput("rows read 0");
+            node.close();
+            for (int second = 1; second <= 2; second++) {
+                appendText(file, formatTime(second) + ",1," + second + "\n");
+                agent.waitForOutput("rows read " + second);
+            }
+        } finally {
+            restartNode();
+        }
+        runWithInput("", "ingest", "unresolved", "--all-streams", "--close").assertSuccess();
+        assertThat(readRecord("unresolved")).startsWith("1,11,1");
+    }
+
+    /** The pause handler delays the outcome of the first segment, as an outage delays a backlog. */
+    @Test
+    void anAcknowledgementFollowsThoseOfTheEarlierSegmentsOfItsStream() throws Exception {
+        createTable("ordered", 1, 2);
+        runCommand("sql", "-e", "ALTER SITE '11' INTO ordered PAUSE").assertSuccess();
+        runCommand("ingest", "ordered", writeFile(), "--stream=2", "--until", formatTime(2))
+                .assertSuccess();
+        readRecordUntil("ordered", 2);
+        runCommand("sql", "-e", "ALTER SITE '11' INTO ordered RESUME").assertSuccess();
+        CompletableFuture<Void> storage = new CompletableFuture<>();
+        PauseHandler handler = new PauseHandler() {
+            @Override
+            public void onPause(String stream) {}
+
+            @Override
+            public void storeAbandonedRows(Batch rows) {
+                storage.join();
+            }
+        };
+        try (AustralisClient client = AustralisClient.connect(new ClusterDirectory(directory), "r01")) {
+            Source source = client.openSource("ordered", new SourceOptions(1 << 20, null).withPauseHandler(handler));
+            StreamWriter writer = source.openStream("1");
+            writer.appendRow(formatTime(1), 1, 11, 10);
+            CompletableFuture<Void> _ = writer.sendBoundary(Instant.parse(formatTime(2)));
+            CompletableFuture<Boolean> isInOrder =
+                    writer.sendBoundary(Instant.parse(formatTime(3))).thenApply(_ -> storage.isDone());
+            try {
+                source.openStream("2")
+                        .sendBoundary(Instant.parse(formatTime(3)))
+                        .get();
+            } finally {
+                storage.complete(null);
+            }
+            assertThat(isInOrder.get()).isTrue();
+        }
+    }
+
+    @Test
+    void anAgentWaitsForAnotherWriterOfTheAbandonedRows() throws Exception {
+        createTable("shared", 1, 2);
+        runCommand("sql", "-e", "ALTER SITE '11' INTO shared PAUSE").assertSuccess();
+        runCommand("ingest", "shared", writeFile(), "--stream=2", "--until", formatTime(2))
+                .assertSuccess();
+        readRecordUntil("shared", 2);
+        Path path = Files.createDirectories(directory.resolve("spool")).resolve("shared.abandoned.jsonl");
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+            FileLock lock = channel.lock();
+            channel.write(StandardCharsets.UTF_8.encode("{"));
+            try (CommandProcess agent = startCommand("ingest", "shared", writeFile("1,1,10"))) {
+                agent.waitForOutput("rows read 1|rows of abandoned spans");
+                channel.write(StandardCharsets.UTF_8.encode("}\n"));
+                lock.release();
+                assertThat(agent.waitForExit()).isZero();
+            }
+        }
+        assertThat(path).content().hasLineCount(2).startsWith("{}\n").contains("\"n\":10");
+    }
+
+    @Test
+    @ExpectedToFail(value = "K26", withExceptions = AssertionError.class)
+    void anAgentThatRestartsWithoutANodeListens() throws Exception {
+        createTable("isolated", 1);
+        runWithInput(formatRows("1,1,10"), "ingest", "isolated").assertSuccess();
+        node.close();
+        try (CommandProcess agent = startCommand("ingest", "isolated", "--listen=0")) {
+            assertThat(agent.waitForOutput("listening on|retrying").group()).isEqualTo("listening on");
+        } finally {
+            restartNode();
+        }
+    }
+
+    private static void restartNode() {
+        node.close();
+        node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");
+    }
+}

@@ -1,0 +1,89 @@
+package org.australis.connectors.ingest;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
+import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
+import org.australis.protocol.admin.AdminMethods.StreamDescription;
+
+/**
+ * Adds the streams that rows name to a run. Their statuses are fetched in the background, so that a spool gets the rows
+ * that are read while the streams' ingest members are unreachable.
+ */
+final class StreamResolver {
+    private record Request(List<StreamDescription> streams, CompletableFuture<Void> completion) {}
+
+    private final IngestTarget target;
+    private final SpoolRecovery recovery;
+    private final SegmentCutter cutter;
+    private final Set<StreamDescription> acquiredStreams = new HashSet<>();
+    private final Deque<Request> requests = new ArrayDeque<>();
+
+    StreamResolver(IngestTarget target, SpoolRecovery recovery, SegmentCutter cutter) {
+        this.target = target;
+        this.recovery = recovery;
+        this.cutter = cutter;
+    }
+
+    /** Returns the streams of {@code rows} that are not acquired. */
+    List<StreamDescription> listNewStreams(Batch rows) {
+        return IntStream.range(0, rows.rowCount())
+                .filter(row -> cutter.findCursor(rows, row) == null)
+                .mapToObj(row -> target.getStream(cutter.readStreamValue(rows, row)))
+                .distinct()
+                .filter(stream -> !acquiredStreams.contains(stream))
+                .toList();
+    }
+
+    /** Takes over {@code streams} from other runs, and requests their statuses. */
+    void acquireStreams(List<StreamDescription> streams) throws InterruptedException {
+        recovery.acquireStreams(streams.stream().map(StreamDescription::name).toList());
+        acquiredStreams.addAll(streams);
+        CompletableFuture<Void> predecessor = requests.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : requests.getLast().completion();
+        requests.add(new Request(
+                streams,
+                predecessor.thenRunAsync(
+                        () -> fetchStatuses(streams),
+                        Thread.ofPlatform().daemon().name("ingest-status")::start)));
+    }
+
+    boolean hasUnresolvedStreams() {
+        return !requests.isEmpty();
+    }
+
+    /** Adds the acquired streams to the cutter, as far as each status arrives within {@code timeoutNanos}. */
+    void resolveStreams(long timeoutNanos) throws InterruptedException {
+        while (!requests.isEmpty()) {
+            try {
+                requests.getFirst().completion().get(timeoutNanos, TimeUnit.NANOSECONDS);
+            } catch (TimeoutException _) {
+                return;
+            } catch (ExecutionException exception) {
+                throw Futures.unwrapError(Objects.requireNonNull(exception.getCause()));
+            }
+            for (StreamDescription stream : requests.removeFirst().streams()) {
+                cutter.addStream(stream, recovery.resumeStream(stream));
+            }
+        }
+    }
+
+    private void fetchStatuses(List<StreamDescription> streams) {
+        try {
+            target.refreshStatuses(streams);
+        } catch (InterruptedException exception) {
+            throw new CompletionException(exception);
+        }
+    }
+}

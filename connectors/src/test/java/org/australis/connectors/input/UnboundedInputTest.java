@@ -1,0 +1,109 @@
+package org.australis.connectors.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.australis.core.batch.Batch;
+import org.australis.core.batch.Column;
+import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
+import org.australis.sql.statement.Statement;
+import org.australis.sql.statement.StatementParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Where the records of a followed file, a pipe and datagrams end. */
+@Timeout(30)
+class UnboundedInputTest {
+    private static final TableDefinition TABLE = ((Statement.CreateTable)
+                    StatementParser.parseScript("CREATE TABLE t (ts TIMESTAMP(3), n INT) WITH (set = 'n = n / 10')")
+                            .getFirst())
+            .definition();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void aFollowedFileThatIsRewrittenToALargerSizeFails() throws IOException {
+        Path file = Files.writeString(directory.resolve("input.csv"), "1\n");
+        try (InputStream stream = new GrowingFileStream(file)) {
+            assertThat(readText(stream)).isEqualTo("1\n");
+            Files.writeString(file, "2\n3\n");
+            assertThatThrownBy(() -> readText(stream)).hasMessageContaining("was truncated or replaced");
+        }
+    }
+
+    @Test
+    void theNextReaderOfAPipeGetsTheStartOfAnIncompleteLine() throws IOException {
+        Path fragmentFile = directory.resolve("fragment");
+        InputStream pipe = createStream("1\n12", "34", "600\n");
+        InputStream first = new ResumablePipeStream(pipe, fragmentFile);
+        assertThat(readText(first) + readText(first)).isEqualTo("1\n1234");
+        assertThat(new ResumablePipeStream(pipe, fragmentFile).readAllBytes())
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("1234600\n");
+        assertThat(fragmentFile).doesNotExist();
+    }
+
+    @Test
+    void anOpenQuoteEndsWithItsDatagram() throws InterruptedException {
+        Input input = Input.fromStandardInput(createStream("ts,n\n", "2027-01-01,\"10\n", "2027-01-01,20\n"))
+                .withFraming(Input.Framing.DATAGRAMS);
+        assertThat(readValues(input)).containsExactly("rejected line 2", "2");
+    }
+
+    @Test
+    void convertedRowsAreNotConvertedAgain() throws Exception {
+        long[] times = {Timestamps.SECOND};
+        Batch rows =
+                new Batch(1, times, new Column[] {new Column.Longs(times, null), new Column.Ints(new int[] {50}, null)
+                });
+        String line = ConvertedRows.formatRow(TABLE.schema(), rows, 0);
+        assertThat(readValues(Input.fromStandardInput(createStream(line)))).containsExactly("50");
+        Path releasedFile =
+                Files.writeString(directory.resolve("t.abandoned.jsonl"), ConvertedRows.removeVersion(line));
+        assertThat(readValues(Input.fromFile(releasedFile))).containsExactly("50");
+    }
+
+    private static List<String> readValues(Input input) throws InterruptedException {
+        List<String> values = new ArrayList<>();
+        try (InputReader reader = new InputReader(
+                TABLE,
+                InputLayout.fromOptions(TABLE, Map.of()),
+                List.of(input),
+                _ -> StreamAssigner.createEmpty(TABLE))) {
+            for (RowChunk chunk; (chunk = reader.pollChunk(Long.MAX_VALUE)) != null; ) {
+                chunk.getRejections().forEach(rejection -> values.add("rejected line " + rejection.line()));
+                for (int row = 0; row < chunk.getRows().rowCount(); row++) {
+                    values.add(String.valueOf(chunk.getRows().getInts(1)[row]));
+                }
+            }
+        }
+        return values;
+    }
+
+    /** Each read returns one of {@code parts}. */
+    private static InputStream createStream(String... parts) {
+        return new SequenceInputStream(Collections.enumeration(Arrays.stream(parts)
+                .map(part -> new ByteArrayInputStream(part.getBytes(StandardCharsets.UTF_8)))
+                .toList()));
+    }
+
+    private static String readText(InputStream stream) throws IOException {
+        byte[] buffer = new byte[100];
+        return new String(buffer, 0, stream.read(buffer, 0, buffer.length), StandardCharsets.UTF_8);
+    }
+}
