@@ -114,6 +114,25 @@ class SourceOutageTest extends SingleNodeFixture {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "N119", withExceptions = AssertionError.class)
+    void aRestartContinuesWithinALineOfANamedPipe() throws Exception {
+        createTable("named", 1);
+        Path pipe = directory.resolve("named.pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        Object[] command = {"ingest", "named", pipe, "--follow", "--columns=n,ts"};
+        try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            producer.write(StandardCharsets.UTF_8.encode("30," + formatTime(3) + "\n4"));
+            try (CommandProcess _ = startCommand(command)) {
+                readRecordUntil("named", 2);
+            }
+            producer.write(StandardCharsets.UTF_8.encode("1," + formatTime(4) + "\n60," + formatTime(6) + "\n"));
+            try (CommandProcess _ = startCommand(command)) {
+                assertThat(readRecordUntil("named", 5)).isEqualTo("1,11,30 1,11,41");
+            }
+        }
+    }
+
     private static void restartNode() {
         node.close();
         node = NodeServer.start(new ClusterDirectory(directory), "r01-n01");

@@ -21,7 +21,7 @@ import org.australis.core.wire.Json;
 
 /** The compacted topic that holds each publisher's state by transactional id. Unlike a group's offsets, it never expires. */
 final class StateTopic {
-    /** Version 1 differs only in that no snapshot has tolerances. */
+    /** The encoders read all versions. Version 2 added tolerances, and version 3 a state that is only a start time. */
     private static final int VERSION = 3;
 
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);

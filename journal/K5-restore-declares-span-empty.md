@@ -1,0 +1,19 @@
+# K5: A source declares a span empty that a restore has lost
+
+Status: open
+
+Known from the project's journal, docs and tests. The record lacked acknowledged rows, with no error.
+
+**Cause.** Only the source's own files tell that the span was sent. They were in a custom spool only, or a second old.
+
+**Fix.** The boundary is stored for all runs of a machine, and before rows are sent without a spool. Runs find each other's spool
+directories. Input never fills the part of a hole that it does not cover. A `--follow` agent reads its file again to fill a hole.
+
+**Costs and limits.** Without a spool, two syncs per boundary that has rows.
+
+**Still open.** A source without these files sees the same cluster whether the span was lost or had no input. A fix needs the
+operator to declare the restore to the cluster.
+
+**Tests.** `RestoredClusterTest.aRunningAgentFillsTheHoleFromItsFile`,
+`RestoredClusterTest.resumeFillsTheEndOfAHoleThatARunWithAnotherSpoolHasLeft`,
+`RestoredClusterTest.aMachineWithoutStoredBoundariesLeavesTheLostSpanOpen`, which is expected to fail.

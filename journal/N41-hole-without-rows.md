@@ -1,0 +1,11 @@
+# N41: A restart never filled a hole without rows
+
+Status: fixed
+
+Found by the connectors tester, a model. The query stayed tentative after a kill between live segments and the backlog.
+
+**Cause.** Only rows counted as covered input.
+
+**Fix.** Input also covers the time from its first marker, and a topic from the acknowledged time in its offsets.
+
+**Tests.** `KafkaInputTest.aRestartFillsAHoleWithoutRows`.
