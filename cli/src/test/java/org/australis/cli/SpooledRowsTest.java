@@ -177,10 +177,9 @@ class SpooledRowsTest extends SingleNodeFixture {
         Path file = writeFile("1,1,10", "3,1,30");
         try (CommandProcess agent = startCommand("ingest", "backfilled", file, "--follow")) {
             agent.waitForOutput("acknowledged 1");
-            String segment = "{\"stream\":\"2\",\"from\":null,\"to\":\"%s\",\"rows\":[{\"ts\":\"%s\",\"n\":20}]}";
-            assertThat(postSegments("backfilled", segment.formatted(formatTime(3), formatTime(2)))
-                            .statusCode())
-                    .isEqualTo(200);
+            String segment = "{\"stream\":\"2\",\"from\":null,\"to\":\"%s\",\"rows\":[{\"ts\":\"%s\",\"n\":20}]}"
+                    .formatted(formatTime(3), formatTime(2));
+            assertThat(postSegments("backfilled", segment).statusCode()).isEqualTo(200);
             appendText(file, formatTime(4) + ",2,40\n" + formatTime(6) + ",2,60\n");
             agent.waitForOutput("acknowledged 3");
             assertThat(readRecordUntil("backfilled", 5)).isEqualTo("1,11,10 2,12,20 1,11,30 2,12,40");

@@ -117,7 +117,9 @@ final class SpoolRecovery implements AutoCloseable {
         StreamHistory history = boundaryFile.getHistory(stream);
         long acknowledgedBoundary = Math.max(history.boundary(), findAcknowledgedBoundary(stream));
         // A member that has just restarted knows its log, but not yet how much of it is committed.
-        while (status.findLastBoundary() < Math.min(status.liveFrontier(), acknowledgedBoundary)
+        long expectedBoundary =
+                findSentBoundary(stream) == Timestamps.BEGINNING ? status.liveFrontier() : acknowledgedBoundary;
+        while (status.findLastBoundary() < Math.min(status.liveFrontier(), expectedBoundary)
                 && remainingRefreshCount-- > 0) {
             Thread.sleep(IngestTarget.RETRY_DELAY);
             target.refreshStatuses();
