@@ -2,6 +2,7 @@
 /** @import { QueryEvent } from "./types" */
 
 const TOKEN_KEY = "australis-token";
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 /** @returns {boolean} */
 export function hasToken() {
@@ -13,12 +14,13 @@ export function saveToken(token) {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
+/** Also deletes what the token's user has stored, such as the SQL draft. */
 export function deleteToken() {
-  sessionStorage.removeItem(TOKEN_KEY);
+  sessionStorage.clear();
 }
 
 /**
- * Throws the node's message unless the status is 2xx.
+ * Throws the node's message, with its code as the cause, unless the status is 2xx.
  * @param {string} path
  * @param {RequestInit} options
  * @returns {Promise<Response>}
@@ -29,7 +31,8 @@ export async function sendRequest(path, options) {
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
   });
   if (!response.ok) {
-    throw new Error((await response.json()).message);
+    const { message, code } = await response.json();
+    throw new Error(message, { cause: code });
   }
   return response;
 }
@@ -46,18 +49,16 @@ export async function* readEvents(path, signal) {
     const lines = chunk.value.split("\n");
     lines[0] = partialLine + lines[0];
     partialLine = lines.pop() ?? "";
-    yield* lines.map((line) => JSON.parse(line, preserveLargeInteger));
+    yield* lines.map(parseKeepingDigits);
   }
 }
 
 /**
- * Keeps the text of a BIGINT that a JavaScript number would round.
- * @param {string} _key
- * @param {unknown} value
- * @param {{source?: string}} [context]
+ * Parses JSON with each number as its text, since a JavaScript number would round a BIGINT or DECIMAL.
+ * @param {string} json
  */
-function preserveLargeInteger(_key, value, context) {
-  return Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
+export function parseKeepingDigits(json) {
+  return JSON.parse(json.replace(STRING_OR_NUMBER, (token) => (token.startsWith('"') ? token : `"${token}"`)));
 }
 
 /**

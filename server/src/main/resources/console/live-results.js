@@ -1,8 +1,8 @@
 // Subscribes to a query, and shows its newest rows as a table and on the sky.
 /** @import { Query, ResultRow } from "./types" */
-import { readEvents, repeatTask } from "./api.js";
+import { parseKeepingDigits, readEvents, repeatTask, sendRequest } from "./api.js";
 import { createBadge, createElement, createError, createTable } from "./elements.js";
-import { applyEvent } from "./recent-rows.js";
+import { applyEvent, MAX_ROW_COUNT } from "./recent-rows.js";
 import { createSkyPlot } from "./sky-plot.js";
 
 const HISTORY_MILLIS = 30_000;
@@ -19,29 +19,46 @@ export function followResults(getQuery, table, plot, signal) {
   let rows = [];
   /** @type {ResultRow[] | undefined} */
   let shownRows;
-  const ended = new AbortController();
-  repeatTask(AbortSignal.any([signal, ended.signal]), 2000, async () => {
+  let firstId = "";
+  let hasEnded = false;
+  let isHistoryExpired = false;
+  repeatTask(signal, 2000, async () => {
     const query = getQuery();
-    const from = query.live_frontier && new Date(Date.parse(query.live_frontier) - HISTORY_MILLIS).toISOString();
+    const path = `v1/queries/${encodeURIComponent(query.name)}`;
     /** @type {ResultRow[]} */
     let connectionRows = [];
     try {
-      for await (const event of readEvents(
-        `v1/queries/${encodeURIComponent(query.name)}/events${from ? `?from=${from}` : ""}`,
-        signal,
-      )) {
+      const description = parseKeepingDigits(await (await sendRequest(path, { signal })).text());
+      if (description.first_id !== firstId) {
+        const isSuccessor = firstId !== "";
+        [firstId, rows, hasEnded, isHistoryExpired] = [description.first_id, [], false, false];
+        if (isSuccessor) {
+          // The status may still be that of the purged query.
+          return;
+        }
+      }
+      // Without a replica of the last stage, the status has no current frontier.
+      if (hasEnded || !query.fragments.some((fragment) => fragment.stage === query.stages.length - 1)) {
+        return;
+      }
+      const from =
+        !isHistoryExpired &&
+        query.live_frontier &&
+        new Date(Date.parse(query.live_frontier) - HISTORY_MILLIS).toISOString();
+      for await (const event of readEvents(`${path}/events${from ? `?from=${from}` : ""}`, signal)) {
         if (event.type === "error") {
-          throw new Error(event.message);
+          throw new Error(event.message, { cause: event.code });
         }
         if (event.type !== "status") {
           connectionRows = applyEvent(connectionRows, event);
         }
         if (event.type === "stable" && event.to === null) {
-          ended.abort();
+          hasEnded = true;
         }
         rows = connectionRows;
       }
     } catch (error) {
+      isHistoryExpired ||= error instanceof Error && error.cause === "not_found";
       shownRows = rows;
       table.replaceChildren(createError(error));
     }
@@ -50,7 +67,7 @@ export function followResults(getQuery, table, plot, signal) {
     if (rows !== shownRows) {
       shownRows = rows;
       table.replaceChildren(createResultTable(rows.slice(-TABLE_ROW_COUNT).reverse()));
-      plot.replaceChildren(createSkyPlot(rows));
+      plot.replaceChildren(createSkyPlot(rows.slice(-MAX_ROW_COUNT)));
     }
   });
 }
@@ -63,9 +80,11 @@ function createResultTable(rows) {
   return createTable(
     ["State", "Result time", ...Object.keys(rows[0].values)],
     rows.map((row) => [
-      createBadge(row.state),
+      createElement("span", {}, createBadge(row.state), row.versionLabel),
       row.time,
-      ...Object.values(row.values).map((value) => String(value ?? "NULL")),
+      ...Object.values(row.values).map((value) =>
+        value === null ? createElement("i", { class: "note" }, "NULL") : String(value),
+      ),
     ]),
   );
 }

@@ -8,15 +8,20 @@ import { createSqlEditor } from "./sql-page.js";
 
 const POLL_PAUSE_MILLIS = 2000;
 const POLL_TIMEOUT_MILLIS = 20_000;
+const PROBE_PAUSE_MILLIS = 500;
+const PROBE_TIMEOUT_MILLIS = 2500;
 
 const container = /** @type {HTMLElement} */ (document.getElementById("page"));
 const connection = /** @type {HTMLElement} */ (document.getElementById("connection"));
+const warning = /** @type {HTMLElement} */ (document.getElementById("warning"));
+let lastAnswerTime = new Date();
 let navigation = new AbortController();
 
 function showCurrentPage() {
   navigation.abort();
   navigation = new AbortController();
   connection.replaceChildren();
+  container.classList.remove("outdated");
   const queryName = location.hash.match(/^#\/queries\/(.+)$/)?.[1];
   if (!hasToken()) {
     container.replaceChildren(createSignInForm());
@@ -24,10 +29,27 @@ function showCurrentPage() {
     container.replaceChildren(createSqlEditor());
   } else {
     const { signal } = navigation;
-    const page = queryName ? createQueryPage(decodeURIComponent(queryName), signal) : createClusterPage();
-    container.replaceChildren(...page.sections);
-    repeatTask(signal, POLL_PAUSE_MILLIS, () => pollStatus(page, signal));
+    try {
+      const page = queryName ? createQueryPage(decodeURIComponent(queryName), signal) : createClusterPage();
+      container.replaceChildren(...page.sections);
+      repeatTask(signal, POLL_PAUSE_MILLIS, () => pollStatus(page, signal));
+    } catch (error) {
+      container.replaceChildren(createError(error));
+    }
   }
+}
+
+/** Detects a silent node on every page. A status request cannot, since it is slow in a split. */
+async function probeNode() {
+  const isHealthy = await fetch("healthz", { signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLIS) }).then(
+    (response) => response.ok,
+    () => false,
+  );
+  lastAnswerTime = isHealthy ? new Date() : lastAnswerTime;
+  container.classList.toggle("stale", !isHealthy);
+  warning.textContent = isHealthy
+    ? ""
+    : `No answer from the node since ${lastAnswerTime.toLocaleTimeString()}. A running statement may still take effect.`;
 }
 
 /**
@@ -41,11 +63,13 @@ async function pollStatus(page, signal) {
     });
     const status = await response.json();
     page.showStatus(status);
+    container.classList.remove("outdated");
     connection.replaceChildren(
       status.catalog_available ? "Catalog available" : createError("No catalog majority on this side"),
     );
   } catch (error) {
     if (!signal.aborted) {
+      container.classList.add("outdated");
       connection.replaceChildren("Not updating: ", createError(error));
     }
   }
@@ -80,3 +104,4 @@ document.getElementById("sign-out")?.addEventListener("click", () => {
 });
 addEventListener("hashchange", showCurrentPage);
 showCurrentPage();
+repeatTask(new AbortController().signal, PROBE_PAUSE_MILLIS, probeNode);

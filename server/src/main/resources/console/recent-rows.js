@@ -1,10 +1,10 @@
 // The newest valid rows of a query.
 /** @import { ResultRow, SpanEvent } from "./types" */
 
-const MAX_ROW_COUNT = 1000;
+export const MAX_ROW_COUNT = 1000;
 
 /**
- * Returns the rows after `event`, oldest first.
+ * Returns the rows after `event`, oldest first. Each state has its own limit, since an undo uncovers the stable rows.
  * @param {ResultRow[]} rows
  * @param {SpanEvent} event
  * @returns {ResultRow[]}
@@ -17,12 +17,31 @@ export function applyEvent(rows, event) {
       (row) => row.state === "stable" || (from !== null && row.sortKey < from) || (to !== null && row.sortKey >= to),
     );
   }
-  const addedRows = (event.rows ?? [])
-    .slice(-MAX_ROW_COUNT)
-    .map((row) => ({ ...row, state: event.type, sortKey: createSortKey(row.time) }));
-  return [...rows, ...addedRows]
-    .sort((first, second) => Number(first.sortKey > second.sortKey) - Number(first.sortKey < second.sortKey))
-    .slice(-MAX_ROW_COUNT);
+  const skippedCount = Math.max(0, (event.rows ?? []).length - MAX_ROW_COUNT);
+  const versions = (event.versions ?? []).map((version) => new Set(version.row_indexes.map(Number)));
+  const addedRows = (event.rows ?? []).slice(skippedCount).map((row, index) => ({
+    ...row,
+    state: event.type,
+    sortKey: createSortKey(row.time),
+    versionLabel: formatVersions(versions, skippedCount + index),
+  }));
+  const rowsOfState = sortByTime([...rows.filter((row) => row.state === event.type), ...addedRows]);
+  return sortByTime([...rows.filter((row) => row.state !== event.type), ...rowsOfState.slice(-MAX_ROW_COUNT)]);
+}
+
+/**
+ * Names the versions that have a row, unless all do.
+ * @param {Set<number>[]} versions the row indexes of each
+ * @param {number} rowIndex
+ */
+function formatVersions(versions, rowIndex) {
+  const numbers = versions.flatMap((rowIndexes, index) => (rowIndexes.has(rowIndex) ? [index + 1] : []));
+  return numbers.length === versions.length ? "" : ` version ${numbers.join(", ")} of ${versions.length}`;
+}
+
+/** @param {ResultRow[]} rows */
+function sortByTime(rows) {
+  return rows.sort((first, second) => Number(first.sortKey > second.sortKey) - Number(first.sortKey < second.sortKey));
 }
 
 /**

@@ -3,18 +3,22 @@
 import { createElement, createShape } from "./elements.js";
 
 const RA_COLUMN = /(^|_)ra(_deg)?$/i;
+const PREFIX = /_(?!deg$)/i;
 const DECLINATION_COLUMN = /(^|_)dec(l|lination)?(_deg)?$/i;
 
 /** @param {ResultRow[]} rows */
 export function createSkyPlot(rows) {
-  const columns = Object.keys(rows.at(-1)?.values ?? { ra: 0, decl: 0 });
+  // A name with a prefix, such as pm_ra, is used only if there is none without.
+  const columns = Object.keys(rows.at(-1)?.values ?? { ra: 0, decl: 0 }).sort(
+    (first, second) => Number(PREFIX.test(first)) - Number(PREFIX.test(second)),
+  );
   const ra = columns.find((column) => RA_COLUMN.test(column));
   const decl = columns.find((column) => DECLINATION_COLUMN.test(column));
   if (!ra || !decl) {
     return createElement("p", { class: "note" }, "The plot needs columns named ra and dec or decl, in degrees.");
   }
   const points = rows
-    .filter((row) => Number.isFinite(row.values[ra]) && Number.isFinite(row.values[decl]))
+    .filter((row) => [ra, decl].every((column) => Number.isFinite(Number.parseFloat(String(row.values[column])))))
     .map((row) => {
       const [cx, cy] = projectPosition(((Number(row.values[ra]) % 360) + 360) % 360, Number(row.values[decl]));
       return createShape(
@@ -23,7 +27,8 @@ export function createSkyPlot(rows) {
         createShape("title", {}, JSON.stringify(row.values)),
       );
     });
-  return createShape("svg", { class: "sky", viewBox: "-325 -160 650 320" }, ...createGraticule(), ...points);
+  const caption = createShape("text", { x: -280, y: 155 }, `${ra}, ${decl}`);
+  return createShape("svg", { class: "sky", viewBox: "-325 -160 650 320" }, caption, ...createGraticule(), ...points);
 }
 
 /** @returns {SVGElement[]} */

@@ -41,8 +41,15 @@ export type Status = {
   queries: Query[];
 };
 export type Row = { time: string; values: Record<string, unknown> };
-export type SpanEvent = { type: "stable" | "tentative" | "undo"; from: string | null; to: string | null; rows?: Row[] };
-export type QueryEvent = SpanEvent | { type: "status"; state: State } | { type: "error"; message: string };
-export type ResultRow = Row & { state: string; sortKey: string };
+export type SpanEvent = {
+  type: "stable" | "tentative" | "undo";
+  from: string | null;
+  to: string | null;
+  rows?: Row[];
+  versions?: { row_indexes: string[] }[];
+};
+export type QueryEvent =
+  SpanEvent | { type: "status"; state: State } | { type: "error"; code: string; message: string };
+export type ResultRow = Row & { state: string; sortKey: string; versionLabel: string };
 export type SqlResult = { message: string; columns: string[]; rows: unknown[][] };
 export type Page = { sections: Element[]; statusPath: string; showStatus: (status: Status) => void };
