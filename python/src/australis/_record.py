@@ -21,7 +21,8 @@ def fetch_stable_frontier(transport: Transport, query: str) -> int:
     """Return the end of the record, or raise `unavailable` if no replica reports it."""
 
     def require_replica(response: JsonObject) -> None:
-        if not reaches_record(response["queries"][0]):
+        [status] = response["queries"]
+        if not status.get("record_reachable", reaches_record(status)):
             raise AustralisError("unavailable", f"no replica of the record of query {query!r} is reachable")
 
     [status] = transport.request_json(f"{format_query_path(query)}/status", validate_result=require_replica)["queries"]

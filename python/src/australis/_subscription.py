@@ -40,7 +40,7 @@ def read_events(
         node_index = transport.node_index
         attempt_time = time.monotonic()
         try:
-            with closing(_read_connection(transport, node_index, query, frontier)) as events:
+            with closing(_read_connection(transport, node_index, query, frontier, until)) as events:
                 for event in events:
                     if transport.closed:
                         return
@@ -75,19 +75,25 @@ def read_events(
 
 
 def _read_connection(
-    transport: Transport, node_index: int, query: QueryDescription, start: int
+    transport: Transport, node_index: int, query: QueryDescription, start: int, until: int
 ) -> Generator[JsonObject, None, None]:
     path = format_query_path(query.name)
-    if not query.is_same_query(
-        parse_query_description(transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json())
-    ):
+    described = parse_query_description(transport.open_response(node_index, path, _SILENCE_TIMEOUT_SECONDS).json())
+    first_id = query.first_id or query.id
+    is_older = described.id < first_id
+    if not is_older and not query.is_same_query(described):
         raise AustralisError("not_found", f"query {query.name!r} was dropped")
-    parameters = "" if start == BEGINNING else "?" + urlencode({"from": format_time(start)})
+    parameters = {"from": f"{'' if start == BEGINNING else format_time(start)}@{first_id}"}
+    if until != END:
+        parameters["until"] = str(format_time(until))
     # A DECIMAL must not pass through a float, so fractional numbers then stay text until their column is decoded.
     has_decimals = any(column.type.startswith("DECIMAL") for column in query.columns)
     with closing(
-        transport.open_response(node_index, f"{path}/events{parameters}", _SILENCE_TIMEOUT_SECONDS)
+        transport.open_response(node_index, f"{path}/events?{urlencode(parameters)}", _SILENCE_TIMEOUT_SECONDS)
     ) as response:
+        if is_older:
+            # A node with a current catalog would have refused the cursor.
+            raise AustralisError("unavailable", f"the node has a stale catalog with an earlier query {query.name!r}")
         stall_monitor = StallMonitor(transport, node_index, f"{path}/status", start)
         for line in _split_lines(response.stream(None)):
             event = json.loads(line, parse_float=str) if has_decimals else orjson.loads(line)
@@ -117,4 +123,7 @@ def _clip_event(event: JsonObject, until: int) -> int:
     if end > until:
         event["to"] = format_time(until)
         event["rows"] = [row for row in event.get("rows", []) if convert_to_nanoseconds(row["time"], END) < until]
+        # Rows are ordered by time, so the remaining ones keep their indexes.
+        for version in event.get("versions", []):
+            version["row_indexes"] = [index for index in version["row_indexes"] if index < len(event["rows"])]
     return min(end, until)

@@ -44,6 +44,7 @@ public final class ReplicatedCatalog implements Catalog {
     private record VersionWaiter(long version, CompletableFuture<CatalogState> future) {}
 
     private final Endpoint endpoint;
+    private final long openTime;
     private final CatalogCopy copy;
     private final List<Consumer<CatalogSnapshot>> listeners = new ArrayList<>();
     private final List<VersionWaiter> versionWaiters = new ArrayList<>();
@@ -55,6 +56,7 @@ public final class ReplicatedCatalog implements Catalog {
     /** Reads the copy on disk. */
     public ReplicatedCatalog(Endpoint endpoint) {
         this.endpoint = endpoint;
+        openTime = getWallTime();
         this.copy = new CatalogCopy(endpoint.storage(), this::notifyListeners);
         this.publisher = new CatalogPublisher(copy::getCatalogId);
         this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
@@ -72,6 +74,15 @@ public final class ReplicatedCatalog implements Catalog {
                         request -> CompletableFuture.completedFuture(describeCopy(request.knownVersion())));
         checkWatches(votersByDistance.get());
         endpoint.scheduler().scheduleRepeatedly(WATCH_CHECK_PERIOD_NANOS, () -> checkWatches(votersByDistance.get()));
+    }
+
+    /** Returns the wall clock at which this process opened the catalog. */
+    public long getOpenTime() {
+        return openTime;
+    }
+
+    public long getWallTime() {
+        return endpoint.environment().clock().wallNanos();
     }
 
     @Override

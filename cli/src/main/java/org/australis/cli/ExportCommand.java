@@ -107,7 +107,7 @@ final class ExportCommand implements Callable<Integer> {
             if (compare) {
                 compareReplicas(stableRecord, client.listRecordNodes(query));
             } else {
-                long end = Objects.requireNonNullElse(until, stableRecord.fetchFrontier(node));
+                long end = until != null ? until : stableRecord.fetchFrontier(node);
                 spec.commandLine()
                         .getOut()
                         .println(

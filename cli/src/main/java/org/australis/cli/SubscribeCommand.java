@@ -11,6 +11,7 @@ import org.australis.client.json.EventJsonWriter;
 import org.australis.client.lifecycle.AlertOptions;
 import org.australis.client.lifecycle.AlertSubscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
@@ -97,7 +98,7 @@ final class SubscribeCommand implements Callable<Integer> {
     }
 
     private void printEvents(AustralisClient client, PrintWriter output) throws IOException {
-        try (Subscriber subscriber = client.subscribe(query, from)) {
+        try (Subscriber subscriber = client.subscribe(query, new RecordCursor(RecordCursor.ANY_QUERY, from, until))) {
             EventPrinter printer = format == Format.CSV
                     ? new CsvEventPrinter(output, subscriber::getQuery, stableOnly)
                     : createJsonPrinter(output, subscriber::getQuery);

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.australis.client.admin.AdminClient;
 import org.australis.client.subscriber.QueryListener;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.config.ClusterConfig;
@@ -191,26 +192,40 @@ public final class AustralisClient implements AutoCloseable {
      * @param from the {@code to} of the last stable event received, or {@code Timestamps.BEGINNING}
      */
     public Subscription subscribe(String query, long from, QueryListener listener) {
+        return subscribe(query, new RecordCursor(from), listener);
+    }
+
+    /** Like {@link #subscribe(String, long, QueryListener)}, for a position in one particular query. */
+    public Subscription subscribe(String query, RecordCursor cursor, QueryListener listener) {
         Subscription subscription = new Subscription(loop.process(), memory, openResources::remove);
         openResources.put(subscription, subscription::close);
-        subscription.start(endpoint, query, from, listener);
+        subscription.start(endpoint, query, cursor, listener);
         return subscription;
     }
 
     /** Subscribes with a blocking iterator. The subscription pauses while the caller does not read. */
     public Subscriber subscribe(String query, long from) {
-        return openSubscriber(query, from, UnaryOperator.identity());
+        return subscribe(query, new RecordCursor(from));
+    }
+
+    /** Like {@link #subscribe(String, long)}, for a position in one particular query. */
+    public Subscriber subscribe(String query, RecordCursor cursor) {
+        return openSubscriber(query, cursor, UnaryOperator.identity());
     }
 
     /** Like {@link #subscribe(String, long)}, but reads only the replica on {@code node} of the versions that have one, and stalls without it. */
     public Subscriber subscribeToReplica(String query, long from, String node) {
-        return openSubscriber(query, from, nodes -> nodes.contains(node) ? List.of(node) : nodes);
+        return subscribeToReplica(query, new RecordCursor(from), node);
     }
 
-    private Subscriber openSubscriber(String query, long from, UnaryOperator<List<String>> replicaSelector) {
+    public Subscriber subscribeToReplica(String query, RecordCursor cursor, String node) {
+        return openSubscriber(query, cursor, nodes -> nodes.contains(node) ? List.of(node) : nodes);
+    }
+
+    private Subscriber openSubscriber(String query, RecordCursor cursor, UnaryOperator<List<String>> replicaSelector) {
         Subscriber subscriber = new Subscriber(loop, memory, openResources::remove);
         openResources.put(subscriber, subscriber::close);
-        subscriber.start(endpoint, query, from, replicaSelector);
+        subscriber.start(endpoint, query, cursor, replicaSelector);
         return subscriber;
     }
 

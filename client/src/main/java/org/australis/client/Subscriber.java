@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
@@ -122,8 +123,8 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
         subscription.close();
     }
 
-    void start(Endpoint endpoint, String queryName, long from, UnaryOperator<List<String>> replicaSelector) {
-        subscription.start(endpoint, queryName, from, new QueueingListener(replicaSelector));
+    void start(Endpoint endpoint, String queryName, RecordCursor cursor, UnaryOperator<List<String>> replicaSelector) {
+        subscription.start(endpoint, queryName, cursor, new QueueingListener(replicaSelector));
     }
 
     private static long estimateBytes(QueryEvent event) {

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.QuerySubscription;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.io.Futures;
 import org.australis.runtime.ProcessEnvironment;
 import org.australis.transport.Endpoint;
@@ -48,13 +49,13 @@ public final class Subscription implements AutoCloseable {
     }
 
     /** The operation stays pending until {@link #close}, so the listener also learns that the loop has stopped. */
-    void start(Endpoint endpoint, String query, long from, QueryListener applicationListener) {
+    void start(Endpoint endpoint, String query, RecordCursor cursor, QueryListener applicationListener) {
         QueryListener listener = new GuardedListener(applicationListener, this::close);
         CompletableFuture<Void> operation = process.submit(() -> {
             if (closed) {
                 return CompletableFuture.completedFuture(null);
             }
-            subscription = new QuerySubscription(endpoint, query, from, listener, memory);
+            subscription = new QuerySubscription(endpoint, query, cursor, listener, memory);
             return closure;
         });
         Futures.addCallbacks(operation, _ -> {}, error -> {

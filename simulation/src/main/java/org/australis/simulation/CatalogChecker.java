@@ -64,6 +64,13 @@ public final class CatalogChecker {
         });
     }
 
+    /** Notes that all nodes are restored from a backup, so that the later versions get new values. */
+    public void recordRestore() {
+        observationsByVersion.clear();
+        syncedVersionsByDisk.clear();
+        acknowledgedVersion = 0;
+    }
+
     /** Submits a change through a node, unless that is down. */
     public void submitChange(String nodeName) {
         Transaction transaction = Transaction.create();

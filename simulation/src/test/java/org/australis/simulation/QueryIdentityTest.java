@@ -36,7 +36,7 @@ class QueryIdentityTest {
         script.cluster.executeSql("DROP QUERY amounts PURGE");
         putQuery(script, "amount");
         QueryDescription recreated = describeQuery(script);
-        assertThat(recreated.firstId()).isEqualTo(firstId + 3);
+        assertThat(recreated.firstId()).isEqualTo(recreated.id()).isGreaterThan(replaced.id());
         assertThat(recreated.keyTolerances()).isEmpty();
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.QueryListener;
 import org.australis.client.subscriber.QuerySubscription;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
@@ -14,6 +15,7 @@ import org.australis.protocol.admin.AdminMethods;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 import org.australis.transport.Endpoint;
+import org.australis.transport.SubscriberMemory;
 
 /** A subscription that is outside the invariants, because it is expected to fail or to begin late. */
 final class RecordReader implements QueryListener {
@@ -39,7 +41,11 @@ final class RecordReader implements QueryListener {
     }
 
     RecordReader(Endpoint endpoint, String query, long requestedFrom) {
-        subscription = new QuerySubscription(endpoint, query, requestedFrom, this);
+        this(endpoint, query, new RecordCursor(requestedFrom));
+    }
+
+    RecordReader(Endpoint endpoint, String query, RecordCursor cursor) {
+        subscription = new QuerySubscription(endpoint, query, cursor, this, SubscriberMemory.createUnlimited());
     }
 
     QuerySubscription getSubscription() {

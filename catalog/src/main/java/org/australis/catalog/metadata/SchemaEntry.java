@@ -2,8 +2,12 @@ package org.australis.catalog.metadata;
 
 import org.australis.catalog.CatalogKind;
 
-/** The one entry that every creation and removal of a table, view or query rewrites, which serializes them. */
-public record SchemaEntry(long lastQueryId) {
+/**
+ * The one entry that every creation and removal of a table, view or query rewrites, which serializes them.
+ *
+ * @param creationTime the wall clock at the first such change, or 0 in the catalog of an earlier release
+ */
+public record SchemaEntry(long lastQueryId, long creationTime) {
     public static final CatalogKind<SchemaEntry> KIND = new CatalogKind<>("schema", SchemaEntry.class);
     public static final String NAME = "cluster";
 }

@@ -85,6 +85,7 @@ public final class StatusJsonWriter {
         generator.writeStartObject();
         generator.writeStringField("name", query.name());
         generator.writeStringField("max_delay", Durations.formatDuration(query.maxDelayNanos()));
+        generator.writeBooleanField("record_reachable", query.recordReachable());
         writeProgress(query.state(), query.stableFrontier(), query.liveFrontier(), query.missing());
         writeCorrection(query.findCorrection());
         writeBlockers(query.blockers());

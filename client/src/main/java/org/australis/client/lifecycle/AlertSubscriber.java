@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
 
 /**
@@ -32,7 +33,8 @@ public final class AlertSubscriber implements AutoCloseable {
                 // No event would reveal a state file of another query before its content takes effect.
                 store.bindQuery(client.describeQuery(query));
             }
-            subscriber = client.subscribe(query, store.getStableFrontier());
+            long firstId = storedQuery == null ? RecordCursor.ANY_QUERY : storedQuery.firstId();
+            subscriber = client.subscribe(query, new RecordCursor(firstId, store.getStableFrontier(), options.until()));
         } catch (RuntimeException exception) {
             store.close();
             throw exception;

@@ -2,9 +2,12 @@ package org.australis.client.subscriber;
 
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.io.Storage;
@@ -41,6 +44,7 @@ public final class QuerySubscription {
     private final Endpoint endpoint;
     private final AdminClient admin;
     private final String queryName;
+    private final RecordCursor cursor;
     private final long from;
     private final QueryListener listener;
     private final SubscriberMemory memory;
@@ -56,8 +60,8 @@ public final class QuerySubscription {
     private @Nullable FeedReceiver receiver;
     private AdminMethods.@Nullable QueryVersions versions;
 
-    /** Receives the live output of the latest version while {@link #receiver} still reads an earlier one. */
-    private @Nullable FeedReceiver successor;
+    /** Receives the live output of each version after that of {@link #receiver}, by id. */
+    private final NavigableMap<Long, FeedReceiver> successors = new TreeMap<>();
 
     private long connectNanos;
     private long lastEventNanos;
@@ -72,16 +76,17 @@ public final class QuerySubscription {
 
     /** Subscribes to the stable output from {@code from} on. {@code Timestamps.BEGINNING} is the start of the retained record. */
     public QuerySubscription(Endpoint endpoint, String queryName, long from, QueryListener listener) {
-        this(endpoint, queryName, from, listener, SubscriberMemory.createUnlimited());
+        this(endpoint, queryName, new RecordCursor(from), listener, SubscriberMemory.createUnlimited());
     }
 
     /** Creates a subscription that receives and decodes large segments only while {@code memory} has capacity. */
     public QuerySubscription(
-            Endpoint endpoint, String queryName, long from, QueryListener listener, SubscriberMemory memory) {
+            Endpoint endpoint, String queryName, RecordCursor cursor, QueryListener listener, SubscriberMemory memory) {
         this.memory = memory;
         this.endpoint = endpoint;
         this.queryName = queryName;
-        this.from = from;
+        this.cursor = cursor;
+        from = cursor.from();
         this.listener = listener;
         admin = new AdminClient(endpoint);
         statusTracker = new StatusTracker(endpoint.environment().clock());
@@ -139,11 +144,10 @@ public final class QuerySubscription {
         AdminMethods.QueryDescription previous = query;
         boolean hasNewVersion = versions != null && !versions.includesLatestOf(described);
         boolean lacksKnownVersion = versions != null && !described.includesLatestOf(versions);
-        if (!hasNewVersion && isReplacementAnnounced()) {
+        if (!hasNewVersion && !lacksKnownVersion && isReplacementAnnounced()) {
             admin.preferNextNode();
         }
-        // A node with a stale catalog lists only versions that are already known.
-        if (closed || (lacksKnownVersion && !hasNewVersion)) {
+        if (closed || !checkIdentity(described)) {
             return;
         }
         if (lacksKnownVersion) {
@@ -168,13 +172,56 @@ public final class QuerySubscription {
         }
         AdminMethods.QueryDescription description = selectVersion(described);
         if (previous == null) {
-            openFeed(described.versions().getLast(), Math.max(from, description.start()));
-            listener.onStart(description);
+            startReading(described, description);
         }
         if (receiver != null) {
             receiver.setReplicas(listener.selectReplicas(description.outputNodes()));
         }
         poll();
+    }
+
+    /** Returns whether {@code described} is the cursor's query, and no older than what is known. Only a stale answer is no failure. */
+    private boolean checkIdentity(AdminMethods.QueryVersions described) {
+        AdminMethods.QueryDescription latest = described.versions().getLast();
+        long knownId = versions == null
+                ? cursor.firstId()
+                : versions.versions().getLast().id();
+        if (latest.id() < knownId && described.mayBeStale()) {
+            admin.preferNextNode();
+            if (versions == null) {
+                nextDescribeNanos = endpoint.monotonicNanos() + REPLACEMENT_DESCRIBE_PERIOD_NANOS;
+            }
+        } else if (latest.id() < knownId) {
+            fail(new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "the cluster has no version " + knownId + " of query " + queryName
+                            + "; it may have been restored from an earlier backup"));
+        } else if (cursor.firstId() != RecordCursor.ANY_QUERY
+                && latest.firstId() > cursor.firstId()
+                && versions == null) {
+            fail(new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "the position to resume from belongs to another query named " + queryName + " (id "
+                            + cursor.firstId() + "), which has been purged; the current one has id "
+                            + latest.firstId()));
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    private void startReading(AdminMethods.QueryVersions described, AdminMethods.QueryDescription version) {
+        long start = Math.max(from, version.start());
+        if (start > from && described.hasExpiredVersion() && !canStartAt(start)) {
+            failAsExpired(start, from);
+            return;
+        }
+        openFeed(described.versions().getLast(), start);
+        listener.onStart(version);
+        if (start > from && start >= cursor.until()) {
+            // The reader's span precedes the query's start, so no replica would send it.
+            deliver(new QueryEvent.Stable(from, start, Batch.EMPTY));
+        }
     }
 
     /** Turns to the version that continues the stable output. */
@@ -274,7 +321,7 @@ public final class QuerySubscription {
         }
         if (versions != null && feed != null) {
             pollReceiver(selectVersion(versions), feed);
-            pollLatestVersion(versions.versions().getLast(), now);
+            pollLaterVersions(versions, now);
         } else if (now - lastEventNanos > KEEPALIVE_NANOS) {
             statusTracker.recordStallCause(
                     List.of(new MissingInput(MissingInput.Cause.ABSENT, "", "", List.of(), queryName, from)), now);
@@ -292,25 +339,33 @@ public final class QuerySubscription {
         }
     }
 
-    private void pollLatestVersion(AdminMethods.QueryDescription latest, long now) {
+    private void pollLaterVersions(AdminMethods.QueryVersions known, long now) {
         if (receiver == null || feed == null || query == null) {
             return;
         }
-        if (query.id() != latest.id()) {
-            successor = successor != null ? successor : connect(latest, feed);
-            successor.setFetchPostponed(true);
-            successor.setReplicas(latest.outputNodes());
-            successor.poll();
+        for (AdminMethods.QueryDescription version : known.versions()) {
+            Span span = known.findSpan(version);
+            if (!closed && version.id() > query.id() && span.from() < span.to()) {
+                Feed target = feed;
+                FeedReceiver successor = successors.computeIfAbsent(version.id(), _ -> connect(version, target));
+                successor.setReplicas(version.outputNodes());
+                successor.poll();
+            }
         }
         if (isReplacementAnnounced()
                 ? now >= nextDescribeNanos - DESCRIBE_PERIOD_NANOS + REPLACEMENT_DESCRIBE_PERIOD_NANOS
-                : now >= nextDescribeNanos && successor != null && !successor.areAllReplicasResponsive()) {
+                : now >= nextDescribeNanos
+                        && !successors.values().stream().allMatch(FeedReceiver::areAllReplicasResponsive)) {
             describeQuery();
         }
     }
 
+    private @Nullable FeedReceiver findLatestReceiver() {
+        return successors.isEmpty() ? receiver : successors.lastEntry().getValue();
+    }
+
     private boolean isReplacementAnnounced() {
-        FeedReceiver latest = successor != null ? successor : receiver;
+        FeedReceiver latest = findLatestReceiver();
         return latest != null && latest.getSpanEnd() != Timestamps.END;
     }
 
@@ -334,18 +389,29 @@ public final class QuerySubscription {
                     "the record of query " + queryName
                             + " has a gap, because every replica's copy is damaged; it is retained from "
                             + Timestamps.format(retainedFrom)));
-        } else if (retainedFrom > frontier && from == Timestamps.BEGINNING && !hasDeliveredStable) {
+        } else if (retainedFrom > frontier && canStartAt(retainedFrom)) {
             openFeed(description, retainedFrom);
         } else if (retainedFrom > frontier) {
-            fail(new AustralisException(
-                    AustralisException.Code.NOT_FOUND,
-                    "the record of query " + queryName + " is retained from " + Timestamps.format(retainedFrom)
-                            + ", but output from " + Timestamps.format(frontier) + " was requested"));
+            failAsExpired(retainedFrom, hasDeliveredStable ? frontier : from);
         }
     }
 
+    private boolean canStartAt(long retainedFrom) {
+        return from == Timestamps.BEGINNING && !hasDeliveredStable && retainedFrom < cursor.until();
+    }
+
+    private void failAsExpired(long retainedFrom, long position) {
+        String request = position == Timestamps.BEGINNING
+                ? "before " + Timestamps.format(cursor.until())
+                : "from " + Timestamps.format(position);
+        fail(new AustralisException(
+                AustralisException.Code.NOT_FOUND,
+                "the record of query " + queryName + " is retained from " + Timestamps.format(retainedFrom)
+                        + ", but output " + request + " was requested"));
+    }
+
     private void updateStall() {
-        updateStall(successor != null ? successor : receiver);
+        updateStall(findLatestReceiver());
     }
 
     private void updateStall(@Nullable FeedReceiver receiver) {
@@ -419,10 +485,8 @@ public final class QuerySubscription {
     }
 
     private void disconnect() {
-        if (successor != null) {
-            successor.close();
-            successor = null;
-        }
+        successors.values().forEach(FeedReceiver::close);
+        successors.clear();
         if (receiver != null) {
             receiver.close();
             receiver = null;

@@ -5,6 +5,7 @@ import java.time.Duration;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
@@ -43,32 +44,48 @@ public final class StableRecord {
                     "node " + Values.quoteText(node) + " has no replica of the record of query " + query.name()
                             + "; its replicas are on " + query.outputNodes());
         }
-        return client.getStatus(query.name()).queries().stream()
-                .flatMap(status -> status.fragments().stream())
-                .filter(replica -> replica.queryId() == query.id()
-                        && replica.stage() == query.outputStage()
-                        && (node == null || replica.node().equals(node)))
-                .mapToLong(ClusterStatus.FragmentStatus::stableFrontier)
-                .max()
-                .orElseThrow(() -> new AustralisException(
-                        AustralisException.Code.UNAVAILABLE, "no replica of " + describeRecord(node) + " answers"));
+        ClusterStatus.QueryStatus status =
+                client.getStatus(query.name()).queries().getFirst();
+        if (!status.recordReachable()) {
+            throw createUnreachableError(node);
+        }
+        return node == null
+                ? status.stableFrontier()
+                : status.fragments().stream()
+                        .filter(replica -> replica.queryId() == query.id()
+                                && replica.stage() == query.outputStage()
+                                && replica.node().equals(node))
+                        .mapToLong(replica -> Math.min(replica.stableFrontier(), status.stableFrontier()))
+                        .max()
+                        .orElseThrow(() -> createUnreachableError(node));
+    }
+
+    private AustralisException createUnreachableError(@Nullable String node) {
+        return new AustralisException(
+                AustralisException.Code.UNAVAILABLE,
+                "no replica of " + describeRecord(node) + " answers with its record");
     }
 
     /** Reads {@code [from, until)} from the replica on {@code node}, or from any if that is null. */
     public RecordDigest readSpan(long from, long until, @Nullable String node, RowSink sink) throws IOException {
-        if (Math.max(from, query.start()) >= until) {
+        if (from >= until) {
             return new RecordDigest(until, until, 0, 0);
         }
+        RecordCursor cursor = new RecordCursor(query.firstId(), from, until);
         try (Subscriber subscriber = node == null
-                ? client.subscribe(query.name(), from)
-                : client.subscribeToReplica(query.name(), from, node)) {
+                ? client.subscribe(query.name(), cursor)
+                : client.subscribeToReplica(query.name(), cursor, node)) {
             RecordDigest digest = null;
             long progressNanos = System.nanoTime();
             while (digest == null || digest.to() < until) {
                 if (subscriber.next() instanceof QueryEvent.Stable(long start, long end, Batch allRows)) {
                     Batch rows = allRows.slice(start, until);
-                    sink.writeRows(rows);
-                    digest = (digest != null ? digest : new RecordDigest(Math.min(start, until), start, 0, 0))
+                    if (rows.rowCount() > 0) {
+                        sink.writeRows(rows);
+                    }
+                    digest = (digest != null
+                                    ? digest
+                                    : new RecordDigest(Math.min(Math.max(start, query.start()), until), start, 0, 0))
                             .addRows(rows, Math.min(end, until));
                     progressNanos = System.nanoTime();
                 } else if (System.nanoTime() - progressNanos > timeout.toNanos()) {

@@ -89,10 +89,13 @@ final class BacklogFetcher implements SessionHandler {
 
     /** Starts a fetch if a replica has announced stable segments that the feed lacks. */
     void fetchStable(List<Upstream> upstreams) {
-        if (postponed || receiver.hasPendingConfirmations() || !feed.hasSpaceForBacklog()) {
+        long from = feed.getStableFrontier();
+        if (postponed
+                || from < receiver.getAcceptedSpan().from()
+                || receiver.hasPendingConfirmations()
+                || !feed.hasSpaceForBacklog()) {
             return;
         }
-        long from = feed.getStableFrontier();
         if (request != null && isTentativeFetch && source != null && source.getStableFrontier() > from) {
             close();
         }
@@ -139,7 +142,10 @@ final class BacklogFetcher implements SessionHandler {
         SpanSet dueSpans = new SpanSet();
         dueSpans.add(lastStableFrontier, Math.min(unverifiedEnd, best.getLiveFrontier()));
         feed.findGaps(lastStableFrontier, best.getLiveFrontier()).forEach(gap -> dueSpans.add(gap.from(), gap.to()));
-        dueSpans.remove(Timestamps.BEGINNING, feed.getEvictedEnd());
+        dueSpans.remove(
+                Timestamps.BEGINNING,
+                Math.max(feed.getEvictedEnd(), receiver.getAcceptedSpan().from()));
+        dueSpans.remove(receiver.getAcceptedSpan().to(), Timestamps.END);
         verifiedSpans.toList().forEach(span -> dueSpans.remove(span.from(), span.to()));
         Span newest = dueSpans.findLast();
         if (newest != null) {

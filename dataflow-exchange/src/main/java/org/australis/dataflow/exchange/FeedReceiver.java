@@ -253,6 +253,10 @@ public final class FeedReceiver {
         selector.close();
     }
 
+    Span getAcceptedSpan() {
+        return acceptedSpan;
+    }
+
     FeedId getFeedId() {
         return feedId;
     }

@@ -180,12 +180,14 @@ public final class AdminService {
     }
 
     private CompletableFuture<AdminMethods.QueryVersions> describeVersions(NameRequest request) {
+        long requestNanos = endpoint.monotonicNanos();
         return readVersions(request)
                 .thenApply(versions -> new AdminMethods.QueryVersions(
                         versions.entries().stream()
                                 .map(version -> describeVersion(version, versions, version.computeRecordStart()))
                                 .toList(),
-                        listRecomputationIds(versions.entries())));
+                        listRecomputationIds(versions.entries()),
+                        !catalog.isSynchronizedSince(requestNanos)));
     }
 
     private static List<Long> listRecomputationIds(List<QueryEntry> versions) {

@@ -13,6 +13,7 @@ import org.australis.catalog.metadata.SchemaEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.ViewEntry;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.sql.catalog.SqlCatalog;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,28 @@ import org.jspecify.annotations.Nullable;
 final class CatalogDraft implements SqlCatalog {
     private final CatalogState baseState;
     private final Transaction transaction = Transaction.create();
+    private final long schemaCreationTime;
     private CatalogState state;
     private long lastQueryId;
 
+    /** Creates a draft that will not be submitted. */
     CatalogDraft(CatalogState baseState) {
+        this(baseState, 0, 0);
+    }
+
+    /**
+     * A process that is younger than the schema may have started from a backup, which lacks the ids allocated after it. Its query
+     * ids therefore exceed {@code processStartTime} in milliseconds. Both times are of the wall clock.
+     */
+    CatalogDraft(CatalogState baseState, long processStartTime, long currentTime) {
         this.baseState = baseState;
         this.state = baseState;
-        SchemaEntry schema = baseState.find(SchemaEntry.KIND, SchemaEntry.NAME);
-        this.lastQueryId = schema == null ? 0 : schema.lastQueryId();
+        SchemaEntry schema = Objects.requireNonNullElse(
+                baseState.find(SchemaEntry.KIND, SchemaEntry.NAME), new SchemaEntry(0, currentTime));
+        schemaCreationTime = schema.creationTime();
+        lastQueryId = Math.max(
+                schema.lastQueryId(),
+                processStartTime > schemaCreationTime ? processStartTime / Timestamps.MILLISECOND : 0);
     }
 
     CatalogSnapshot getSnapshot() {
@@ -83,7 +98,7 @@ final class CatalogDraft implements SqlCatalog {
     /** Returns the transaction. It fails if a changed entry, or any table, view or query, has changed meanwhile. */
     Transaction createTransaction() {
         transaction.requireUnchanged(baseState, SchemaEntry.KIND, SchemaEntry.NAME);
-        transaction.put(SchemaEntry.KIND, SchemaEntry.NAME, new SchemaEntry(lastQueryId));
+        transaction.put(SchemaEntry.KIND, SchemaEntry.NAME, new SchemaEntry(lastQueryId, schemaCreationTime));
         return transaction;
     }
 

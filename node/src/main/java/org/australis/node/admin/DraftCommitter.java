@@ -40,7 +40,7 @@ final class DraftCommitter {
                     "concurrent catalog changes came first in " + MAX_ATTEMPT_COUNT + " attempts; nothing was changed");
         }
         return catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS).thenCompose(state -> {
-            CatalogDraft draft = new CatalogDraft(state);
+            CatalogDraft draft = new CatalogDraft(state, catalog.getOpenTime(), catalog.getWallTime());
             return editor.apply(draft)
                     .thenCompose(result -> draft.isEmpty()
                             ? CompletableFuture.completedFuture(result)

@@ -134,7 +134,7 @@ public final class StatusService {
             QueryEntry query = snapshot.get(QueryEntry.KIND, name);
             return collectStatus(
                     snapshot,
-                    query.id(),
+                    query.listVersions(snapshot).size() == 1 ? query.id() : 0,
                     List.of(query),
                     query.plan().scans().stream()
                             .map(QueryPlan.Scan::table)
@@ -183,7 +183,11 @@ public final class StatusService {
                     listLinks(topology),
                     streamStatuses,
                     queries.stream()
-                            .map(query -> summarizeQuery(query, fragments, diagnosis))
+                            .map(query -> summarizeQuery(
+                                    query,
+                                    RecordFrontier.computeFrontier(query.listVersions(snapshot), fragments),
+                                    fragments,
+                                    diagnosis))
                             .toList());
         });
     }
@@ -198,7 +202,7 @@ public final class StatusService {
     }
 
     private static QueryStatus summarizeQuery(
-            QueryEntry query, List<FragmentStatus> allFragments, BlockerDiagnosis diagnosis) {
+            QueryEntry query, RecordFrontier frontier, List<FragmentStatus> allFragments, BlockerDiagnosis diagnosis) {
         List<FragmentStatus> fragments = allFragments.stream()
                 .filter(fragment -> fragment.queryId() == query.id())
                 .sorted(Comparator.comparingInt(FragmentStatus::stage)
@@ -220,7 +224,8 @@ public final class StatusService {
                         query.name(),
                         output.state(),
                         query.maxDelayNanos(),
-                        output.stableFrontier(),
+                        frontier.time(),
+                        frontier.isKnown(),
                         output.liveFrontier(),
                         output.missing(),
                         diagnosis.listBlockers(query, output.missing(), output.liveFrontier()),
@@ -230,7 +235,8 @@ public final class StatusService {
                         query.name(),
                         FeedState.STALLED,
                         query.maxDelayNanos(),
-                        query.start(),
+                        frontier.time(),
+                        frontier.isKnown(),
                         query.start(),
                         missingOutput,
                         diagnosis.listBlockers(query, missingOutput, query.start()),

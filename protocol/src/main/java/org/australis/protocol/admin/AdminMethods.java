@@ -65,8 +65,14 @@ public final class AdminMethods {
      * The versions of a query, oldest first. Each produces the record from its start to that of the next.
      *
      * @param recomputationIds the versions that have the plan of their predecessor, and so the same output
+     * @param mayBeStale whether the answering node could not confirm its copy of the catalog with the leader
      */
-    public record QueryVersions(List<QueryDescription> versions, List<Long> recomputationIds) {
+    public record QueryVersions(List<QueryDescription> versions, List<Long> recomputationIds, boolean mayBeStale) {
+        /** Returns whether retention has deleted the first version. */
+        public boolean hasExpiredVersion() {
+            return versions.getFirst().id() != versions.getFirst().firstId();
+        }
+
         /** Returns the time from which versions that {@code known} lacks produce other output, or {@code Timestamps.END}. */
         public long findChangeSince(QueryVersions known) {
             return versions.stream()

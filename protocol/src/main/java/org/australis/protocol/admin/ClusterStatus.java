@@ -95,12 +95,18 @@ public record ClusterStatus(
         }
     }
 
-    /** A query. The state, frontiers and missing input are those of its most advanced output replica. */
+    /**
+     * A query. The state, live frontier and missing input are those of its most advanced output replica.
+     *
+     * @param stableFrontier the end of the contiguous stable record, over all versions
+     * @param recordReachable whether the replicas that determine {@code stableFrontier} have answered. Otherwise it is a lower bound.
+     */
     public record QueryStatus(
             String name,
             FeedState state,
             long maxDelayNanos,
             long stableFrontier,
+            boolean recordReachable,
             long liveFrontier,
             List<MissingInput> missing,
             List<Blocker> blockers,

@@ -5,15 +5,13 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.json.EventJsonWriter;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
-import org.australis.core.time.Timestamps;
-import org.australis.core.value.TimestampParser;
 import org.australis.core.wire.Json;
 import org.australis.server.http.HttpExchange;
 import org.australis.server.http.HttpResponses;
@@ -49,21 +47,23 @@ final class EventStreamHandler {
 
     private void serveSubscription(HttpExchange exchange, String query) {
         boolean isSse = exchange.getHeader("Accept").contains(SSE_TYPE);
-        try (Subscriber subscriber = client.subscribe(query, parseFrom(exchange))) {
+        RecordCursor cursor = EventCursors.parseCursor(exchange);
+        try (Subscriber subscriber = client.subscribe(query, cursor)) {
             // The first event is awaited before the headers are sent, so that an unknown query gets a 404.
             if (!subscriber.hasNext()) {
                 throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
             }
             OutputStream body = exchange.openResponseStream(isSse ? SSE_TYPE : JSON_LINES_TYPE);
             try (JsonGenerator generator = Json.MAPPER.createGenerator(new BufferedOutputStream(body, CHUNK_BYTES))) {
-                writeEvents(subscriber, generator, isSse);
+                writeEvents(subscriber, cursor.until(), generator, isSse);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
     }
 
-    private static void writeEvents(Subscriber subscriber, JsonGenerator generator, boolean isSse) throws IOException {
+    private static void writeEvents(Subscriber subscriber, long until, JsonGenerator generator, boolean isSse)
+            throws IOException {
         EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
         String prefix = isSse ? "data: " : "";
         String suffix = isSse ? "\n\n" : "\n";
@@ -71,35 +71,21 @@ final class EventStreamHandler {
             while (subscriber.hasNext()) {
                 QueryEvent event = subscriber.next();
                 if (isSse && event instanceof QueryEvent.Stable stable) {
-                    generator.writeRaw("id: " + Timestamps.format(stable.to()) + "\n");
+                    generator.writeRaw("id: "
+                            + EventCursors.formatEventId(subscriber.getQuery().firstId(), stable.to()) + "\n");
                 }
                 generator.writeRaw(prefix);
                 writer.writeEvent(event);
                 generator.writeRaw(suffix);
+                if (event instanceof QueryEvent.Stable stable && stable.to() >= until) {
+                    return;
+                }
                 if (!subscriber.hasQueuedEvent()) {
                     generator.flush();
                 }
             }
         } catch (AustralisException error) {
             generator.writeRaw(prefix + Json.MAPPER.writeValueAsString(HttpResponses.ErrorBody.of(error)) + suffix);
-        }
-    }
-
-    /** A reconnecting SSE client repeats its first URL, so {@code Last-Event-ID} takes precedence. */
-    private static long parseFrom(HttpExchange exchange) {
-        String lastEventId = exchange.getHeader("Last-Event-ID");
-        if (lastEventId.equals(Timestamps.format(Timestamps.END))) {
-            throw AustralisException.invalid("header 'Last-Event-ID': the query's output has ended");
-        }
-        List<String> from = exchange.getParameters().getOrDefault("from", List.of());
-        if (lastEventId.isEmpty() && from.isEmpty()) {
-            return Timestamps.BEGINNING;
-        }
-        try {
-            return TimestampParser.parseTimestamp(lastEventId.isEmpty() ? from.getLast() : lastEventId);
-        } catch (AustralisException error) {
-            String origin = lastEventId.isEmpty() ? "parameter 'from': " : "header 'Last-Event-ID': ";
-            throw AustralisException.invalid(origin + error.getMessage());
         }
     }
 }

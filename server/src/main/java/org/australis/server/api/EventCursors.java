@@ -1,0 +1,55 @@
+package org.australis.server.api;
+
+import java.util.List;
+import org.australis.client.subscriber.RecordCursor;
+import org.australis.core.AustralisException;
+import org.australis.core.time.Timestamps;
+import org.australis.core.value.TimestampParser;
+import org.australis.server.http.HttpExchange;
+
+/** The text form of a position in a record: a timestamp, optionally followed by {@code @} and the query's first id. */
+final class EventCursors {
+    private EventCursors() {}
+
+    static String formatEventId(long firstId, long time) {
+        return Timestamps.format(time) + (time == Timestamps.END ? "" : "@" + firstId);
+    }
+
+    /** A reconnecting SSE client repeats its first URL, so {@code Last-Event-ID} takes precedence. */
+    static RecordCursor parseCursor(HttpExchange exchange) {
+        String lastEventId = exchange.getHeader("Last-Event-ID");
+        if (lastEventId.equals(Timestamps.format(Timestamps.END))) {
+            throw AustralisException.invalid("header 'Last-Event-ID': the query's output has ended");
+        }
+        List<String> from = exchange.getParameters().getOrDefault("from", List.of());
+        List<String> until = exchange.getParameters().getOrDefault("until", List.of());
+        long end = until.isEmpty() ? Timestamps.END : parseTime("parameter 'until'", until.getLast());
+        if (!lastEventId.isEmpty()) {
+            return parsePosition("header 'Last-Event-ID'", lastEventId, end);
+        }
+        return from.isEmpty()
+                ? new RecordCursor(RecordCursor.ANY_QUERY, Timestamps.BEGINNING, end)
+                : parsePosition("parameter 'from'", from.getLast(), end);
+    }
+
+    private static RecordCursor parsePosition(String origin, String text, long until) {
+        int separatorIndex = text.indexOf('@');
+        if (separatorIndex < 0) {
+            return new RecordCursor(RecordCursor.ANY_QUERY, parseTime(origin, text), until);
+        }
+        String firstId = text.substring(separatorIndex + 1);
+        if (!firstId.matches("[1-9][0-9]{0,17}")) {
+            throw AustralisException.invalid(origin + ": expected the query's first_id after '@'");
+        }
+        long from = separatorIndex == 0 ? Timestamps.BEGINNING : parseTime(origin, text.substring(0, separatorIndex));
+        return new RecordCursor(Long.parseLong(firstId), from, until);
+    }
+
+    private static long parseTime(String origin, String text) {
+        try {
+            return TimestampParser.parseTimestamp(text);
+        } catch (AustralisException error) {
+            throw AustralisException.invalid(origin + ": " + error.getMessage());
+        }
+    }
+}
