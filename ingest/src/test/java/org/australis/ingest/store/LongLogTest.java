@@ -72,7 +72,7 @@ class LongLogTest {
 
     @Test
     void scrubReachesTheEndOfALogOfManyBlocksWithinADay() {
-        world.setCapacities(new Capacities(16, 4 << 20, 64, 64 << 10, 96 << 20, 1L << 30));
+        process.setCapacities(new Capacities(16, 4 << 20, 64, 64 << 10, 96 << 20, 1L << 30));
         commitSegments(200_000, 1, 64 << 10);
         List<String> paths = listChunks();
         String path = paths.get(paths.size() - 2);
