@@ -1,0 +1,14 @@
+# K30: Any local user can send to a loopback listener
+
+Status: open
+
+Known from the project's docs. `ingest --listen` without TLS accepts rows from every user of the machine, and sends them with the
+agent's token.
+
+**Cause.** TCP and UDP on loopback do not identify the sender.
+
+**Considered, not built.** Linux lists the owner of a socket in `/proc/net`. A sender that has already closed its socket, as `nc` and
+most UDP senders do, may no longer be listed with its owner, so that check would lose valid rows. It would also refuse a pipeline
+that runs as another user. A Unix domain socket would be a new interface.
+
+**Tests.** `ListenCommandTest.aLoopbackSenderWithoutCredentialsIsRefused`, which is expected to fail.
