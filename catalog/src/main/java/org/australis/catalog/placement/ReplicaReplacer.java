@@ -16,7 +16,6 @@ import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
-import org.australis.protocol.admin.NodeMethods;
 import org.australis.transport.Endpoint;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,8 +99,16 @@ public final class ReplicaReplacer {
                         nodeTimer.findExpired(unreachableNodes, endpoint.monotonicNanos())));
     }
 
+    /** A node that was removed by force counts until its replicas have been replaced. */
     private boolean isDraining(String node) {
-        return NodeEntry.findState(catalog.getSnapshot(), node) == NodeMethods.NodeState.DRAINING;
+        CatalogSnapshot snapshot = catalog.getSnapshot();
+        return switch (NodeEntry.findState(snapshot, node)) {
+            case DRAINING -> true;
+            case REMOVED ->
+                PlacedFragment.listFragments(snapshot).stream()
+                        .anyMatch(fragment -> fragment.listReplicas().contains(node));
+            default -> false;
+        };
     }
 
     /** Returns no loads while replicas are being replaced, since they would not show the outcome. */
