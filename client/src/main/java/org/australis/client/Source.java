@@ -142,8 +142,10 @@ public final class Source implements AutoCloseable {
         return quota.getUnacknowledgedBytes();
     }
 
-    /** Waits until every segment is acknowledged. Throws as soon as one has been refused since the last call.
-     * Throws TRIMMED only once all other segments are acknowledged. */
+    /**
+     * Waits until every segment sent before the call is acknowledged. A refusal is thrown at once by the next call of any
+     * thread, and by the next call of the thread that sent the segment. Throws TRIMMED only once all other segments are acknowledged.
+     */
     public void flush() {
         quota.waitForAcknowledgements();
     }

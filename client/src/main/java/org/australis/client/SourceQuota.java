@@ -1,5 +1,9 @@
 package org.australis.client;
 
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -21,10 +25,12 @@ final class SourceQuota {
     private final long maxUnacknowledgedBytes;
     private long unacknowledgedBytes;
     private long unsyncedBytes;
-    private int segmentCount;
-    private @Nullable AustralisException firstFailure;
-    /** It is reported after all other outcomes, so that it hides no refusal. */
-    private @Nullable AustralisException firstTrimmedOutcome;
+    private long nextSequenceNumber;
+    private final LongSortedSet pendingSequenceNumbers = new LongLinkedOpenHashSet();
+    /** The failures that no flush has thrown. */
+    private final Failures unreportedFailures = new Failures();
+    /** A sender also gets the failures that another thread's flush has thrown. */
+    private final Map<Thread, Failures> failuresBySender = new WeakHashMap<>();
 
     private boolean closed;
 
@@ -47,9 +53,13 @@ final class SourceQuota {
     synchronized void addSegment(long rowBytes, CompletableFuture<Void> acknowledgement) {
         long segmentBytes = SEGMENT_OVERHEAD_BYTES + rowBytes;
         unacknowledgedBytes += segmentBytes;
-        segmentCount++;
+        long sequenceNumber = nextSequenceNumber++;
+        pendingSequenceNumbers.add(sequenceNumber);
+        Failures senderFailures = getCallerFailures();
         Futures.addCallbacks(
-                acknowledgement, _ -> finishSegment(segmentBytes, null), error -> finishSegment(segmentBytes, error));
+                acknowledgement,
+                _ -> finishSegment(sequenceNumber, segmentBytes, senderFailures, null),
+                error -> finishSegment(sequenceNumber, segmentBytes, senderFailures, error));
     }
 
     /** Counts a write to the spool directory until {@code completion}, which fails only if the loop stops. */
@@ -69,10 +79,16 @@ final class SourceQuota {
     }
 
     synchronized void waitForAcknowledgements() {
-        loop.waitUntil(this, () -> segmentCount == 0 || firstFailure != null);
-        AustralisException failure = firstFailure != null ? firstFailure : firstTrimmedOutcome;
-        firstFailure = null;
-        firstTrimmedOutcome = null;
+        long endSequenceNumber = nextSequenceNumber;
+        Failures callerFailures = getCallerFailures();
+        loop.waitUntil(
+                this,
+                () -> pendingSequenceNumbers.isEmpty()
+                        || pendingSequenceNumbers.firstLong() >= endSequenceNumber
+                        || callerFailures.hasRefusal()
+                        || unreportedFailures.hasRefusal());
+        callerFailures.addFailure(unreportedFailures.removeFailure());
+        AustralisException failure = callerFailures.removeFailure();
         if (failure != null) {
             throw ClientLoop.copyError(failure);
         }
@@ -87,8 +103,8 @@ final class SourceQuota {
     }
 
     private synchronized boolean isBelowLimits() {
-        return (segmentCount == 0 || unacknowledgedBytes < maxUnacknowledgedBytes)
-                && segmentCount < MAX_SEGMENT_COUNT
+        return (pendingSequenceNumbers.isEmpty() || unacknowledgedBytes < maxUnacknowledgedBytes)
+                && pendingSequenceNumbers.size() < MAX_SEGMENT_COUNT
                 && unsyncedBytes < MAX_UNSYNCED_BYTES;
     }
 
@@ -104,14 +120,40 @@ final class SourceQuota {
         notifyAll();
     }
 
-    private synchronized void finishSegment(long segmentBytes, @Nullable AustralisException error) {
+    private synchronized void finishSegment(
+            long sequenceNumber, long segmentBytes, Failures senderFailures, @Nullable AustralisException error) {
         unacknowledgedBytes -= segmentBytes;
-        segmentCount--;
-        if (error != null && error.code() == AustralisException.Code.TRIMMED) {
-            firstTrimmedOutcome = firstTrimmedOutcome == null ? error : firstTrimmedOutcome;
-        } else if (firstFailure == null && error != null && !(error.getCause() instanceof CancellationException)) {
-            firstFailure = error;
-        }
+        pendingSequenceNumbers.remove(sequenceNumber);
+        senderFailures.addFailure(error);
+        unreportedFailures.addFailure(error);
         notifyAll();
+    }
+
+    private synchronized Failures getCallerFailures() {
+        return failuresBySender.computeIfAbsent(Thread.currentThread(), _ -> new Failures());
+    }
+
+    /** Keeps the first refusal, or else the first TRIMMED outcome, which must hide no refusal. */
+    private static final class Failures {
+        private @Nullable AustralisException first;
+
+        boolean hasRefusal() {
+            return first != null && first.code() != AustralisException.Code.TRIMMED;
+        }
+
+        void addFailure(@Nullable AustralisException error) {
+            if (error != null
+                    && !(error.getCause() instanceof CancellationException)
+                    && (first == null || (!hasRefusal() && error.code() != AustralisException.Code.TRIMMED))) {
+                first = error;
+            }
+        }
+
+        @Nullable
+        AustralisException removeFailure() {
+            AustralisException failure = first;
+            first = null;
+            return failure;
+        }
     }
 }
