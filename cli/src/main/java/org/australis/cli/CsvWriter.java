@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** Writes RFC 4180 records. NULL is an empty field, and an empty string is a quoted one. */
 final class CsvWriter implements Flushable {
     /** Text that a spreadsheet would evaluate. Signed numbers and coordinates, such as -00:12:34, are not matched. */
-    private static final Pattern FORMULA = Pattern.compile("\\s*(?:[=@]|[+-].*[(|!=])", Pattern.DOTALL);
+    private static final Pattern FORMULA = Pattern.compile(
+            "\\s*(?:[=@]|[+-](?:.*(?:[(|!=*/^&<>]|(?<![\\d.][eE])[+-])|\\s*(?!Infinity$)[\\p{L}$_]))", Pattern.DOTALL);
 
     private final CsvGenerator generator;
 

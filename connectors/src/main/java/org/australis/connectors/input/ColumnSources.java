@@ -42,6 +42,16 @@ final class ColumnSources {
                 .toArray();
     }
 
+    /** Returns whether the field is the value of a VARCHAR or BINARY column. */
+    boolean isStringField(int fieldIndex) {
+        return IntStream.range(0, types.length)
+                .filter(column -> fieldIndexes[column] == fieldIndex)
+                .anyMatch(column -> switch (types[column].kind()) {
+                    case VARCHAR, BINARY -> true;
+                    default -> false;
+                });
+    }
+
     private static void validateNames(Input input, TableDefinition table, InputLayout layout, FieldNames names) {
         List<String> missingColumns = names.listMissingColumns(table, layout);
         if (!missingColumns.isEmpty()) {

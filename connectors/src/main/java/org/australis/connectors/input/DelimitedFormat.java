@@ -11,8 +11,14 @@ final class DelimitedFormat implements RecordFormat {
     private final FieldNames names;
     private final int requiredFieldCount;
     private final int firstNamedField;
+    private final boolean hasEmptyStrings;
 
     DelimitedFormat(Delimiter delimiter, List<String> fieldNames) {
+        this(delimiter, fieldNames, false);
+    }
+
+    private DelimitedFormat(Delimiter delimiter, List<String> fieldNames, boolean hasEmptyStrings) {
+        this.hasEmptyStrings = hasEmptyStrings;
         this.delimiter = delimiter;
         names = new FieldNames(fieldNames);
         requiredFieldCount = countFieldsUpToLastValue(fieldNames);
@@ -24,7 +30,16 @@ final class DelimitedFormat implements RecordFormat {
 
     /** A {@code header} with malformed quoting has no fields. */
     static DelimitedFormat fromHeader(Delimiter delimiter, String header) {
-        return new DelimitedFormat(delimiter, delimiter.splitFieldsIfValid(header));
+        List<String> fieldNames = delimiter.splitFieldsIfValid(header);
+        // A writer that quotes every name also quotes NULL, and so must one that separates fields by whitespace.
+        boolean quotesNull = delimiter.toAsciiByte() == ' '
+                || fieldNames.stream().allMatch(name -> name.isEmpty() || header.contains('"' + name + '"'));
+        return new DelimitedFormat(delimiter, fieldNames, !quotesNull);
+    }
+
+    /** Returns whether a quoted empty field is an empty string. Otherwise it is NULL, as an unquoted one is. */
+    boolean hasEmptyStrings() {
+        return hasEmptyStrings;
     }
 
     boolean hasSameFields(RecordFormat other) {
@@ -59,6 +74,15 @@ final class DelimitedFormat implements RecordFormat {
         @Nullable String[] values = new String[names.size()];
         for (int index = 0; index < valueCount; index++) {
             values[index] = fields.get(index).isEmpty() ? null : fields.get(index);
+        }
+        if (hasEmptyStrings && text.contains("\"\"")) {
+            // Doubling each pair of quotes keeps the field boundaries, and gives a quoted empty field content.
+            List<String> markedFields = delimiter.splitFieldsIfValid(text.replace("\"\"", "\"\"\"\""));
+            for (int index = 0; index < Math.min(values.length, markedFields.size()); index++) {
+                if (values[index] == null && !markedFields.get(index).isEmpty()) {
+                    values[index] = "";
+                }
+            }
         }
         return values;
     }

@@ -35,7 +35,9 @@ final class DelimitedScanner implements BlockScanner {
     private boolean scanFields(FieldCursor field, RowAssembler assembler) {
         boolean hasValue = false;
         for (int index = 0; index < fieldCount; index++) {
-            if (!field.advanceField() || format.mayBeHeader(index, field)) {
+            if (!field.advanceField()
+                    || format.mayBeHeader(index, field)
+                    || (field.isQuotedAndEmpty() && format.hasEmptyStrings())) {
                 return false;
             }
             hasValue |= !field.isEmpty();

@@ -55,6 +55,10 @@ final class FieldCursor implements CharSequence {
         return end == lineEnd || (end < lineEnd && bytes[end] == delimiter);
     }
 
+    boolean isQuotedAndEmpty() {
+        return from == to && to < lineEnd && bytes[to] == '"';
+    }
+
     void appendBytes(ColumnBuilder column) {
         column.appendBytes(bytes, from, length());
     }

@@ -117,7 +117,9 @@ final class RecordConverter {
         @Nullable String[] fields = format.parseFields(source.text());
         if (fields != null) {
             for (int index = 0; index < fields.length; index++) {
-                fields[index] = layout.nullMarker().matchesField(fields[index]) ? null : fields[index];
+                boolean isEmptyValue =
+                        "".equals(fields[index]) && format instanceof DelimitedFormat && !sources.isStringField(index);
+                fields[index] = isEmptyValue || layout.nullMarker().matchesField(fields[index]) ? null : fields[index];
             }
         }
         return fields;

@@ -117,6 +117,12 @@ class InputReaderTest {
     }
 
     @Test
+    void quotedEmptyFieldBelowAnUnquotedHeaderIsAnEmptyString() throws Exception {
+        assertThat(readRows(TABLE, Map.of(), HEADER + "2027-01-01,\"\",\"\"\n2027-01-01,,2\n"))
+                .containsExactly("2027-01-01T00:00:00Z||null", "2027-01-01T00:00:00Z|null|2.0");
+    }
+
+    @Test
     void quotedFieldsKeepDelimitersQuotesAndLineBreaks() throws Exception {
         assertThat(readRows(
                         TABLE, Map.of(), HEADER + "2027-01-01,\" a,\"\"b\"\"\r\n\r\nc\",1\n2027-01-01,5\" dish,2\n"))
