@@ -68,6 +68,22 @@ class PublishStateTest extends SingleNodeFixture {
     }
 
     @Test
+    @Order(1)
+    void stateOfAPurgedQueryIsRefused() throws Exception {
+        createTable("purged", 1);
+        broker.createTopic(new NewTopic("purged", BOTH_BROKERS));
+        runWithInput(formatRows("1,1,1"), "ingest", "purged", "--close").assertSuccess();
+        runCommand("publish", "purged_rows", "--topic=purged", config).assertSuccess();
+        runCommand(
+                        "sql",
+                        "-e",
+                        "DROP QUERY purged_rows PURGE; CREATE QUERY purged_rows WITH (replicas = 1, start = 'earliest') AS SELECT n FROM purged")
+                .assertSuccess();
+
+        runCommand("publish", "purged_rows", "--topic=purged", config).assertFailure("belongs to another query");
+    }
+
+    @Test
     @Order(2)
     void correctionWithinTheToleranceIsAnUpdateAfterARestart() throws Exception {
         createTable("matched", 1, 2);

@@ -17,6 +17,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.RecordCursor;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ public final class KafkaPublisher {
         this.output = output;
         queryId = client.describeQuery(output.query()).firstId();
         this.messages = line -> messages.accept(output.query() + ": " + line);
-        stateTopic = new StateTopic(output, this.messages);
+        stateTopic = new StateTopic(output, queryId, this.messages);
     }
 
     /** Returns when the query's output has ended. After an outage of Kafka it recovers as it would after a crash. */
@@ -89,7 +90,7 @@ public final class KafkaPublisher {
             publishEvents(producer, encoder);
         } catch (AustralisException exception) {
             if (!String.valueOf(exception.getMessage()).endsWith(" was dropped")
-                    || client.describeQuery(output.query()).firstId() != queryId) {
+                    || client.describeQuery(output.query()).firstId() != stateTopic.getFirstId()) {
                 throw exception;
             }
         }
@@ -97,12 +98,13 @@ public final class KafkaPublisher {
 
     /** A transaction ends before each wait for an event, since consumers cannot read past an open one. */
     private void publishEvents(KafkaProducer<byte[], byte[]> producer, EventEncoder encoder) {
-        if (encoder.getResumeTime() == Timestamps.END) {
+        if (encoder.getResumeTime() == Timestamps.END && queryId <= stateTopic.getFirstId()) {
             return;
         }
         messages.accept(
                 "publishing from " + Timestamps.format(encoder.getResumeTime()) + " to topic '" + output.topic() + "'");
-        try (Subscriber subscriber = client.subscribe(output.query(), encoder.getResumeTime())) {
+        try (Subscriber subscriber = client.subscribe(
+                output.query(), new RecordCursor(stateTopic.getFirstId(), encoder.getResumeTime(), Timestamps.END))) {
             long commitNanos = System.nanoTime();
             while (subscriber.hasNext()) {
                 List<EventEncoder.Message> records = encodeQueuedEvents(subscriber, encoder);

@@ -29,10 +29,14 @@ final class StateTopic {
     private final KafkaOutput output;
     private final TopicPartition partition;
     private final Consumer<String> messages;
+    private long firstId;
 
-    private record StoredState(int version, String query, String topic, boolean changes, int index, byte[] state) {}
+    /** {@code firstId} is 0 before version 3. */
+    private record StoredState(
+            int version, String query, String topic, boolean changes, int index, byte[] state, long firstId) {}
 
-    StateTopic(KafkaOutput output, Consumer<String> messages) {
+    StateTopic(KafkaOutput output, long firstId, Consumer<String> messages) {
+        this.firstId = firstId;
         this.messages = messages;
         this.output = output;
         partition = new TopicPartition(output.stateTopic(), 0);
@@ -55,9 +59,20 @@ final class StateTopic {
         return entries;
     }
 
+    /** Returns the first id of the query to which the loaded state belongs. */
+    long getFirstId() {
+        return firstId;
+    }
+
     ProducerRecord<byte[], byte[]> createRecord(EventEncoder.StateEntry entry) {
         StoredState stored = new StoredState(
-                VERSION, output.query(), output.topic(), output.publishesChanges(), entry.index(), entry.bytes());
+                VERSION,
+                output.query(),
+                output.topic(),
+                output.publishesChanges(),
+                entry.index(),
+                entry.bytes(),
+                firstId);
         byte[] key = (entry.index() + " " + output.transactionalId()).getBytes(StandardCharsets.UTF_8);
         return new ProducerRecord<>(partition.topic(), partition.partition(), key, Json.encode(stored));
     }
@@ -71,6 +86,7 @@ final class StateTopic {
                 entries.clear();
             }
             entries.add(validateState(stored));
+            firstId = stored.firstId() == 0 ? firstId : stored.firstId();
         }
     }
 
