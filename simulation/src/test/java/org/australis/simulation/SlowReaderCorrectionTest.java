@@ -1,0 +1,80 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.BEGINNING;
+import static org.australis.core.time.Timestamps.SECOND;
+
+import java.util.stream.IntStream;
+import org.australis.client.subscriber.QueryEvent;
+import org.australis.client.subscriber.QueryListener;
+import org.australis.client.subscriber.QuerySubscription;
+import org.australis.core.AustralisException;
+import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.transport.Endpoint;
+import org.junit.jupiter.api.Test;
+
+class SlowReaderCorrectionTest {
+    private static final int ROWS_PER_SECOND = 4_000;
+
+    private final ScriptedCluster script = ScriptedCluster.startWithStreams(4, 2);
+
+    @Test
+    void liveRowsDoNotWaitUntilTheReaderHasReadACorrection() {
+        script.cluster.executeSql("CREATE QUERY q WITH (max_delay = '3s') AS SELECT amount FROM readings");
+        SlowReader reader = new SlowReader(script.cluster.createClient("reader", "r1"));
+        script.commitSegment(2, 0, 1);
+        IntStream.range(0, 60).forEach(this::sendSecond);
+
+        for (int second = 60; second < 85; second++) {
+            script.commitSegment(2, second == 60 ? 1 : second, second + 1);
+            sendSecond(second);
+            assertThat(reader.deliveredEnd).isGreaterThanOrEqualTo((second - 1) * SECOND);
+        }
+        assertThat(reader.stableFrontier).isEqualTo(85 * SECOND);
+    }
+
+    private void sendSecond(int second) {
+        script.commitSegment(
+                1,
+                second,
+                second + 1,
+                IntStream.range(0, ROWS_PER_SECOND)
+                        .mapToObj(row -> new Reading(second, row))
+                        .toArray(Reading[]::new));
+        script.world.runFor(SECOND);
+    }
+
+    /** Reads at eight times the rate of the input. */
+    private static final class SlowReader implements QueryListener {
+        private final Endpoint endpoint;
+        private final QuerySubscription subscription;
+        private long deliveredEnd;
+        private long stableFrontier;
+
+        SlowReader(Endpoint endpoint) {
+            this.endpoint = endpoint;
+            subscription = new QuerySubscription(endpoint, "q", BEGINNING, this);
+        }
+
+        @Override
+        public void onEvent(QueryEvent event) {
+            if (event instanceof QueryEvent.Stable stable) {
+                stableFrontier = stable.to();
+                processRows(stable.to(), stable.rows().rowCount());
+            } else if (event instanceof QueryEvent.Tentative tentative) {
+                processRows(tentative.to(), tentative.rows().rowCount());
+            }
+        }
+
+        @Override
+        public void onFailure(AustralisException error) {
+            throw error;
+        }
+
+        private void processRows(long end, int rowCount) {
+            deliveredEnd = Math.max(deliveredEnd, end);
+            subscription.pause();
+            endpoint.scheduler().schedule(rowCount * SECOND / (8 * ROWS_PER_SECOND), subscription::resume);
+        }
+    }
+}
