@@ -78,6 +78,18 @@ def test_interruption_repeats_a_confirmation_but_no_new_alert(
         assert store.frontier == 10 * 10**9
 
 
+def test_next_run_names_the_new_alert_at_which_a_run_stopped(tmp_path: Path, caplog: pytest.LogCaptureFixture) -> None:
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        list(store.deliver_event(parse_event("tentative 0 10 a@1=5"), 0))
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        assert not list(store.deliver_pending())
+        assert "previous subscriber" not in caplog.text
+        alert = next(store.deliver_event(parse_event("tentative 10 20 b@11=5"), 0))
+    with closing(AlertStore(tmp_path / "state", QUERY, 0)) as store:
+        assert not list(store.deliver_pending())
+    assert alert.id in caplog.text
+
+
 def test_each_version_names_what_it_lacks() -> None:
     event = parse_event("tentative 0 10 a@1=5 | tentative 0 10 a@1=5 b@2=6")
     with closing(AlertStore(None, QUERY, 0)) as store:

@@ -12,6 +12,7 @@ from australis._errors import AustralisError
 from australis._events import Alert
 from australis._schema import JsonObject, QueryDescription, decode_rows, parse_query_description
 from australis._time import END, convert_to_nanoseconds
+from australis._transport import LOG
 
 _APPLICATION_ID = int.from_bytes(b"AALP")
 _FORMAT_VERSION = 2
@@ -51,7 +52,11 @@ class AlertStore:
         for text, count in self._database.execute(
             "SELECT json, acknowledged_count FROM outbox, subscription"
         ).fetchall():
-            yield from self._deliver_batch(json.loads(text), count)
+            batch = json.loads(text)
+            for change_type, row in batch["changes"][:count][-1:]:
+                if change_type == "new":
+                    LOG.warning("The previous subscriber stopped at a new alert, and may not have handled it: %s", row)
+            yield from self._deliver_batch(batch, count)
 
     def deliver_event(self, event: JsonObject, withdrawal_delay_nanoseconds: int) -> Iterator[Alert]:
         """Apply `event` and yield its changes. The previous iterator must be exhausted."""
@@ -84,6 +89,9 @@ class AlertStore:
             yield Alert(*fields, change_type, batch["stable"], row.get("missing", batch["missing"]))
             if self._state_file and change_type != "new":
                 self._acknowledge_changes(count)
+        if self._state_file and batch["changes"] and batch["changes"][-1][0] == "new":
+            with self._database:
+                self._database.execute("DELETE FROM outbox")
 
     def _acknowledge_changes(self, count: int) -> None:
         with self._database:

@@ -34,38 +34,48 @@ final class ChangeDispatcher {
     /** Runs until the subscription and all commands have ended. */
     void dispatchAll() throws IOException {
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopDispatching));
+        AlertChange unfinished = subscriber.findUnfinishedAction();
+        if (unfinished != null && triggers != null) {
+            triggers.reportUnknownStart(unfinished.row(), formatChange(unfinished));
+            subscriber.endAction();
+        }
         for (List<AlertChange> changes = subscriber.readChanges();
                 !changes.isEmpty();
                 changes = subscriber.readChanges()) {
-            int firstIndex = 0;
-            for (int index = 0; triggers != null && index < changes.size(); index++) {
-                if (changes.get(index).type() == AlertChange.Type.NEW) {
-                    triggers.awaitCapacity();
-                    dispatchChanges(changes.subList(firstIndex, index + 1), triggers);
-                    firstIndex = index + 1;
+            for (AlertChange change : changes) {
+                try (TriggerRunner.PreparedCommand command =
+                        triggers != null && change.type() == AlertChange.Type.NEW && triggers.checkAge(change.row())
+                                ? triggers.prepareCommand(change.row(), formatChange(change))
+                                : null) {
+                    dispatchChange(change, command);
                 }
             }
-            dispatchChanges(changes.subList(firstIndex, changes.size()), null);
         }
         if (triggers != null) {
             triggers.awaitCompletion();
         }
     }
 
-    /** With a {@code runner}, the last of {@code changes} triggers its command. */
-    private void dispatchChanges(List<AlertChange> changes, @Nullable TriggerRunner runner) throws IOException {
+    /** Each change is acknowledged by itself, since the process may end while a slow reader blocks the next one. */
+    private void dispatchChange(AlertChange change, TriggerRunner.@Nullable PreparedCommand command)
+            throws IOException {
         dispatchPermit.acquireUninterruptibly();
         try {
-            printer.printChanges(changes);
-            subscriber.acknowledgeChanges(changes.size());
-            if (runner != null && runner.checkAge(changes.getLast().row())) {
-                String json = EventJsonWriter.formatChange(subscriber.getQuery(), changes.getLast());
-                subscriber.syncState();
-                runner.startCommand(changes.getLast().row(), json);
+            printer.printChanges(List.of(change));
+            if (command == null) {
+                subscriber.acknowledgeChanges(1);
+            } else {
+                subscriber.beginAction();
+                command.startCommand();
+                subscriber.endAction();
             }
         } finally {
             dispatchPermit.release();
         }
+    }
+
+    private String formatChange(AlertChange change) {
+        return EventJsonWriter.formatChange(subscriber.getQuery(), change);
     }
 
     private void stopDispatching() {

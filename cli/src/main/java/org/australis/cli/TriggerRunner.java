@@ -1,5 +1,6 @@
 package org.australis.cli;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -17,6 +18,16 @@ import org.jspecify.annotations.Nullable;
 final class TriggerRunner {
     private static final int MAX_PROCESS_COUNT = 16;
 
+    /** Opens file $1, writes a line, and runs command $2 once it has read one. Ctrl-C reaches the whole process group, so it is ignored. */
+    private static final String LAUNCH_SCRIPT = """
+            trap '' INT TERM
+            exec 3<"$1"
+            echo
+            read -r _ || exit
+            trap - TERM
+            exec /bin/sh -c "$2" <&3 3<&- >&2
+            """;
+
     private final String command;
     private final @Nullable Duration maxAge;
     private final PrintWriter errors;
@@ -29,9 +40,11 @@ final class TriggerRunner {
         this.errors = errors;
     }
 
-    /** Waits until {@link #startCommand} would not block. */
-    void awaitCapacity() {
-        awaitPermits(1);
+    void reportUnknownStart(AlertRow row, String json) {
+        errors.println("alert " + row.formatId()
+                + ": the previous run ended while it started the --exec command, which may not have run and is not retried: "
+                + json);
+        errors.flush();
     }
 
     /** Returns whether {@code row} is within {@code --max-age}, and reports it otherwise. */
@@ -45,21 +58,49 @@ final class TriggerRunner {
         return false;
     }
 
-    /** Starts the command with {@code json} on its standard input. Its output goes to standard error. */
-    void startCommand(AlertRow row, String json) throws IOException {
-        processPermits.acquireUninterruptibly();
+    /**
+     * Does everything that can fail before the command runs, so that a failure consumes no alert. The command will have
+     * {@code json} on its standard input, and its output goes to standard error. Blocks while too many commands run.
+     */
+    PreparedCommand prepareCommand(AlertRow row, String json) throws IOException {
+        awaitPermits(1);
         // Unlike a pipe, a file is complete even if this process is killed right after the start.
         Path input = Files.createTempFile("australis-alert", ".json");
         try {
             Files.writeString(input, json + "\n");
-            Process process = new ProcessBuilder("/bin/sh", "-c", "exec >&2; " + command)
-                    .redirectInput(input.toFile())
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            Process process = new ProcessBuilder("/bin/sh", "-c", LAUNCH_SCRIPT, "sh", input.toString(), command)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
-            var _ = process.onExit().thenRun(() -> recordExit(row, process.exitValue()));
+            if (process.getInputStream().read() < 0) {
+                throw new IOException(
+                        "alert " + row.formatId() + ": the shell of the --exec command ended before it was ready");
+            }
+            return new PreparedCommand(row, process);
         } finally {
             Files.delete(input);
+        }
+    }
+
+    /** A shell that waits for {@link #startCommand}. Closing it before that ends the shell without running the command. */
+    final class PreparedCommand implements Closeable {
+        private final AlertRow row;
+        private final Process process;
+
+        private PreparedCommand(AlertRow row, Process process) {
+            this.row = row;
+            this.process = process;
+        }
+
+        void startCommand() throws IOException {
+            process.getOutputStream().write('\n');
+            process.getOutputStream().flush();
+            processPermits.acquireUninterruptibly();
+            var _ = process.onExit().thenRun(() -> recordExit(row, process.exitValue()));
+        }
+
+        @Override
+        public void close() throws IOException {
+            process.getOutputStream().close();
         }
     }
 

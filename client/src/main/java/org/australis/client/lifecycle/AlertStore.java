@@ -26,7 +26,11 @@ final class AlertStore implements AutoCloseable {
         STABLE,
         TENTATIVE,
         ACKNOWLEDGEMENT,
-        TENTATIVE_VERSIONS
+        TENTATIVE_VERSIONS,
+        /** Replaces the snapshot until the query is known. */
+        START,
+        ACTION_BEGIN,
+        ACTION_END
     }
 
     private final ArrayDeque<AlertChange> pendingChanges = new ArrayDeque<>();
@@ -34,13 +38,21 @@ final class AlertStore implements AutoCloseable {
     private final @Nullable StateFile file;
     private @Nullable QueryDescription query;
     private @Nullable AlertLifecycle lifecycle;
+    private long from;
+    private @Nullable AlertChange unfinishedAction;
 
     AlertStore(AlertOptions options) throws IOException {
         this.options = options;
+        from = options.from();
         file = options.stateFile() == null ? null : new StateFile(options.stateFile());
         if (file != null) {
             try {
                 file.recoverRecords(this::replayRecord);
+                if (query == null) {
+                    WireWriter writer = createRecord(RecordType.START);
+                    writer.writeLong(from);
+                    file.writeSnapshot(writer);
+                }
             } catch (IOException | RuntimeException exception) {
                 file.close();
                 throw exception;
@@ -54,14 +66,14 @@ final class AlertStore implements AutoCloseable {
     }
 
     long getStableFrontier() {
-        return lifecycle == null ? options.from() : lifecycle.getStableFrontier();
+        return lifecycle == null ? from : lifecycle.getStableFrontier();
     }
 
     /** Must precede {@link #applyEvent}. Throws CONFLICT if the stored state belongs to another query. */
     void bindQuery(QueryDescription description) {
         if (query == null) {
             query = description;
-            lifecycle = new AlertLifecycle(description, options.from());
+            lifecycle = new AlertLifecycle(description, from);
             writeSnapshot();
         } else if (!areVersionsOfOneQuery(query, description)) {
             throw new AustralisException(
@@ -103,6 +115,34 @@ final class AlertStore implements AutoCloseable {
         removePendingChanges(count);
     }
 
+    /** Acknowledges the first pending change durably, and notes that its action may have begun. */
+    void beginAction() {
+        unfinishedAction = pendingChanges.removeFirst();
+        if (file != null) {
+            file.appendRecord(createRecord(RecordType.ACTION_BEGIN));
+        }
+        syncState();
+    }
+
+    void endAction() {
+        unfinishedAction = null;
+        if (file != null) {
+            file.appendRecord(createRecord(RecordType.ACTION_END));
+        }
+    }
+
+    @Nullable
+    AlertChange findUnfinishedAction() {
+        return unfinishedAction;
+    }
+
+    /** Deletes a state file that has only a start, so that the next run can give another. */
+    void discardStart() {
+        if (file != null && query == null) {
+            file.deleteFile();
+        }
+    }
+
     void syncState() {
         if (file != null && query != null) {
             file.syncRecords();
@@ -139,6 +179,12 @@ final class AlertStore implements AutoCloseable {
             case TENTATIVE -> replayTentative(reader.readLong(), reader.readLong(), List.of(readVersion(reader)));
             case TENTATIVE_VERSIONS ->
                 replayTentative(reader.readLong(), reader.readLong(), reader.readList(AlertStore::readVersion));
+            case START -> from = reader.readLong();
+            case ACTION_BEGIN -> {
+                unfinishedAction = pendingChanges.peekFirst();
+                removePendingChanges(1);
+            }
+            case ACTION_END -> unfinishedAction = null;
             case ACKNOWLEDGEMENT -> removePendingChanges(reader.readInt());
         }
     }

@@ -8,7 +8,9 @@ import org.australis.client.AustralisClient;
 import org.australis.client.Subscriber;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.client.subscriber.RecordCursor;
+import org.australis.core.AustralisException;
 import org.australis.protocol.admin.AdminMethods.QueryDescription;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking reader of a query's alert changes, for one thread. A change is returned until it is acknowledged, also to
@@ -49,7 +51,7 @@ public final class AlertSubscriber implements AutoCloseable {
     /** Returns the unacknowledged changes in order, and waits if there are none. An empty list ends the subscription. */
     public List<AlertChange> readChanges() {
         List<AlertChange> changes = store.listPendingChanges();
-        while (changes.isEmpty() && !isComplete() && subscriber.hasNext()) {
+        while (changes.isEmpty() && !isComplete() && waitForEvent()) {
             QueryEvent event = subscriber.next().clipAt(options.until());
             if (event instanceof QueryEvent.Status status) {
                 statusListener.accept(status);
@@ -65,10 +67,24 @@ public final class AlertSubscriber implements AutoCloseable {
 
     /**
      * Acknowledges the first {@code count} unacknowledged changes; this survives a crash of the process. Call it after
-     * an action for at-least-once delivery. For at-most-once delivery, call it and {@link #syncState} before the action.
+     * an action for at-least-once delivery. For at-most-once delivery, see {@link #beginAction}.
      */
     public void acknowledgeChanges(int count) {
         store.acknowledgeChanges(count);
+    }
+
+    /** Acknowledges the first unacknowledged change durably. Call it before an action that must not repeat, and {@link #endAction} after it. */
+    public void beginAction() {
+        store.beginAction();
+    }
+
+    public void endAction() {
+        store.endAction();
+    }
+
+    /** Returns the change of a {@link #beginAction} without an {@link #endAction}, as after a crash. Call it before {@link #readChanges}. */
+    public @Nullable AlertChange findUnfinishedAction() {
+        return store.findUnfinishedAction();
     }
 
     /** Waits until the changes returned so far and their acknowledgements would survive a power loss. */
@@ -80,6 +96,17 @@ public final class AlertSubscriber implements AutoCloseable {
     public void close() throws IOException {
         try (store) {
             subscriber.close();
+        }
+    }
+
+    private boolean waitForEvent() {
+        try {
+            return subscriber.hasNext();
+        } catch (AustralisException error) {
+            if (error.code() == AustralisException.Code.NOT_FOUND) {
+                store.discardStart();
+            }
+            throw error;
         }
     }
 

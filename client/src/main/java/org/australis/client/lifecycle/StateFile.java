@@ -86,6 +86,14 @@ final class StateFile implements AutoCloseable {
         snapshotBytes = snapshot.size();
     }
 
+    void deleteFile() {
+        try {
+            Files.deleteIfExists(path);
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot delete the state file " + path, exception);
+        }
+    }
+
     void appendRecord(WireWriter payload) {
         getFile().append(payload.array(), payload.size());
     }

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.batch.Batch;
@@ -18,6 +20,7 @@ import org.australis.core.batch.BatchBuilder;
 import org.australis.core.batch.Column;
 import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
+import org.australis.core.schema.KeyTolerance;
 import org.australis.core.schema.Schema;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.Json;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertStoreTest {
     private static final Schema SCHEMA = Schema.of(new Field("name", DataType.VARCHAR), new Field("snr", DataType.INT));
@@ -147,6 +151,105 @@ class AlertStoreTest {
 
     private Path getStateFile() {
         return directory.resolve("state");
+    }
+
+    @Test
+    void startOfTheFirstRunIsStoredBeforeAnyEvent() throws IOException {
+        new AlertStore(new AlertOptions(20, Timestamps.END, 0, getStateFile())).close();
+        try (AlertStore store = openStore(1)) {
+            assertThat(store.getStableFrontier()).isEqualTo(20);
+        }
+    }
+
+    @Test
+    void unfinishedActionIsKnownToTheNextRunUntilItEnds() throws IOException {
+        try (AlertStore store = openStore(1)) {
+            store.applyEvent(parseEvent("tentative 0 10 a@1=5 b@2=6"), 0);
+            store.beginAction();
+        }
+        try (AlertStore store = openStore(1)) {
+            assertThat(store.findUnfinishedAction())
+                    .extracting(change -> change.row().getTime())
+                    .isEqualTo(Timestamps.SECOND);
+            assertThat(store.listPendingChanges()).hasSize(1);
+            store.endAction();
+        }
+        try (AlertStore store = openStore(1)) {
+            assertThat(store.findUnfinishedAction()).isNull();
+        }
+    }
+
+    @Test
+    void stateHoldsMoreValuesThanOneEncodedBatch() {
+        int rowCount = 50_000;
+        Schema schema = Schema.of(IntStream.range(0, 200)
+                .mapToObj(column -> new Field("c" + column, DataType.INT))
+                .toArray(Field[]::new));
+        BatchBuilder builder = new BatchBuilder(schema, rowCount);
+        for (int row = 0; row < rowCount; row++) {
+            for (int column = 0; column < schema.size(); column++) {
+                builder.getColumn(column).appendInt(row);
+            }
+            builder.endRow(0);
+        }
+        AlertLifecycle lifecycle = new AlertLifecycle(List.of(0), 0);
+        lifecycle.applyEvent(new QueryEvent.Tentative(0, 1, builder.build(), List.of()), 0);
+        WireWriter writer = new WireWriter();
+        lifecycle.writeState(writer);
+
+        AlertLifecycle restored = AlertLifecycle.readState(new WireReader(writer.toByteArray()));
+
+        assertThat(restored.applyEvent(new QueryEvent.Stable(0, 1, Batch.EMPTY), 0))
+                .hasSize(rowCount);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K15", withExceptions = AssertionError.class)
+    void confirmedIdIsNeverNewAgain() {
+        AlertLifecycle lifecycle = new AlertLifecycle(describeQuery(1), 0);
+        lifecycle.applyEvent(new QueryEvent.Stable(0, 1, createRows(0, 0, AlertLifecycle.MAX_CLOSED_ID_COUNT + 1)), 0);
+
+        assertThat(lifecycle.applyEvent(new QueryEvent.Stable(1, 2, createRows(1, 0, 1)), 0))
+                .map(AlertChange::type)
+                .containsExactly(AlertChange.Type.CONFIRMED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K15", withExceptions = AssertionError.class)
+    void alertWhoseResultTimeMovesByAMinuteIsNotWithdrawn() {
+        AlertLifecycle lifecycle = new AlertLifecycle(describeQuery(1), 0);
+
+        assertThat(Stream.of("tentative 0 10 a@1=5", "stable 0 60", "stable 60 70 a@61=5")
+                        .flatMap(event -> lifecycle.applyEvent(parseEvent(event), DELAY_NANOS).stream()))
+                .map(AlertChange::type)
+                .containsExactly(AlertChange.Type.NEW, AlertChange.Type.CONFIRMED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K15", withExceptions = AssertionError.class)
+    void subscribersAgreeOnTheIdOfAnAlertWithATolerance() {
+        QueryDescription query = new QueryDescription(
+                1,
+                "q",
+                SCHEMA,
+                List.of(0, 1),
+                0,
+                1,
+                false,
+                0,
+                List.of(),
+                1,
+                List.of(new KeyTolerance(List.of(1), BigDecimal.TEN)));
+        AlertLifecycle liveLifecycle = new AlertLifecycle(query, 0);
+        liveLifecycle.applyEvent(parseEvent("tentative 0 10 a@1=5"), 0);
+        QueryEvent stable = parseEvent("stable 0 10 a@1=6");
+
+        assertThat(liveLifecycle.applyEvent(stable, 0).getLast().row().id())
+                .isEqualTo(new AlertLifecycle(query, 0)
+                        .applyEvent(stable, 0)
+                        .getLast()
+                        .row()
+                        .id());
     }
 
     private AlertStore openStore(long queryId) throws IOException {
