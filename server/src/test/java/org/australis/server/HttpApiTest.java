@@ -87,6 +87,21 @@ class HttpApiTest {
     }
 
     @Test
+    void eventIdNamesTheQueryAndUntilEndsTheStream() throws Exception {
+        createTableAndQuery("resumed");
+        post("/v1/tables/resumed/segments", FIRST_SEGMENT);
+        String path = "/v1/queries/resumed_bright/events";
+
+        assertThat(send(createRequest("n1", path + "?until=2027-01-01T00:00:01Z")
+                                .header("Accept", "text/event-stream"))
+                        .body())
+                .containsPattern("id: 2027-01-01T00:00:01Z@[0-9]+\n");
+        assertThat(send(createRequest("n1", path + "?from=2027-01-01T00:00:01Z@999999999999999"))
+                        .body())
+                .contains("has no version 999999999999999");
+    }
+
+    @Test
     void acknowledgesAnIdenticalResendAndRefusesOtherContent() throws Exception {
         createTableAndQuery("c");
         HttpResponse<String> invalid = post("/v1/tables/c/segments", FIRST_SEGMENT.replace("3}", "\"loud\"}"));

@@ -76,7 +76,12 @@ public final class ApiRouter implements HttpHandler {
                                 exchange.respondWithJson(Descriptions.describeQuery(client.describeQuery(query)))),
                 new Route("POST", "/v1/tables/([^/]+)/segments", Permission.INGEST, Set.of(), tables::ingestSegments),
                 new Route("POST", "/v1/tables/([^/]+)/rows", Permission.ADMIN, Set.of(), tables::loadReferenceTable),
-                new Route("GET", "/v1/queries/([^/]+)/events", Permission.READ, Set.of("from"), events::streamEvents),
+                new Route(
+                        "GET",
+                        "/v1/queries/([^/]+)/events",
+                        Permission.READ,
+                        Set.of("from", "until"),
+                        events::streamEvents),
                 new Route("GET", "/v1/queries/([^/]+)/status", Permission.STATUS, Set.of(), this::sendStatus),
                 new Route("GET", "/v1/status", Permission.STATUS, Set.of(), this::sendStatus),
                 new Route(
