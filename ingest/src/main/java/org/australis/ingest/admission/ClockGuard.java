@@ -28,6 +28,12 @@ public final class ClockGuard {
 
     private final Map<Integer, Long> refusedTimesByStream = new HashMap<>();
 
+    /**
+     * The latest time that both a member's clock and a source have reached, minus the local monotonic clock. It outlasts a step
+     * back of the members' clocks.
+     */
+    private long agreedOffset = Timestamps.BEGINNING;
+
     public ClockGuard(Member member, Clock clock, Supplier<ClockSkew> skew) {
         this.member = member;
         this.clock = clock;
@@ -52,7 +58,13 @@ public final class ClockGuard {
         LogEntry.Segment segment = rows.segment();
         long end = segment.getFiniteEnd();
         ClockSkew limit = skew.get();
-        if (end <= limit.computeLimit(member.getClocks().getLatestTime()) || isBehindFrontiers(segment)) {
+        long memberTime = member.getClocks().getLatestTime();
+        long now = clock.monotonicNanos();
+        if (end <= limit.computeLimit(memberTime)) {
+            agreedOffset = Math.max(agreedOffset, Timestamps.subtract(Math.min(end, memberTime), now));
+        }
+        if (end <= limit.computeLimit(Math.max(memberTime, Timestamps.add(agreedOffset, now)))
+                || isBehindFrontiers(segment)) {
             if (!refusedTimesByStream.isEmpty()) {
                 segment.streams().stream().forEach(refusedTimesByStream::remove);
             }
