@@ -9,6 +9,7 @@ import org.australis.testkit.SimulatedWorld;
 import org.australis.transport.Endpoint;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RelayTest {
     private final TestNetwork network = new TestNetwork();
@@ -58,6 +59,14 @@ class RelayTest {
     void relayThatCannotReachTheTargetIsSkipped() {
         world.getNetwork().split(List.of("a", "c"), List.of("b"));
         awaitDelivery(9 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K28", withExceptions = AssertionError.class)
+    void targetBehindTwoRelaysIsReached() {
+        world.getNetwork().split(List.of("a", "c"), List.of("b"));
+        world.getNetwork().split("a", "d");
+        awaitDelivery(60 * SECOND);
     }
 
     @Test
