@@ -74,6 +74,12 @@ final class SoakCommand implements Callable<Integer> {
                     + " that create, pause and close streams, and check every record.")
     boolean changesStreams;
 
+    @Option(
+            names = "--chains",
+            description =
+                    "Draw only chains of up to eight stages, whose rows show whether they are true for some input.")
+    boolean drawsChains;
+
     @Option(names = "--trace", description = "Log every segment and event with its virtual time and process.")
     boolean tracing;
 
@@ -90,11 +96,11 @@ final class SoakCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "COUNT and --threads must be at least 1");
         }
         if (changesStreams
-                && Stream.of("--overload", "--faults", "--default-capacities")
+                && Stream.of("--overload", "--faults", "--chains", "--default-capacities")
                         .anyMatch(spec.commandLine().getParseResult()::hasMatchedOption)) {
             throw new ParameterException(
                     spec.commandLine(),
-                    "--streams cannot be combined with --overload, --faults or --default-capacities");
+                    "--streams cannot be combined with --overload, --faults, --chains or --default-capacities");
         }
         if (utilizationPercent != null) {
             validateOverloadOptions(utilizationPercent);
@@ -128,7 +134,7 @@ final class SoakCommand implements Callable<Integer> {
             return new MembershipSimulation(seed);
         }
         return utilizationPercent == null
-                ? new RandomSimulation(seed, faultKinds, !usesDefaultCapacities)
+                ? new RandomSimulation(seed, faultKinds, !usesDefaultCapacities, drawsChains)
                 : new OverloadSimulation(seed, utilizationPercent, triggers, output::println);
     }
 
@@ -138,9 +144,12 @@ final class SoakCommand implements Callable<Integer> {
                     spec.commandLine(),
                     "--overload must be " + OverloadSimulation.UTILIZATION_RANGES + ", but is " + percent);
         }
-        if (usesDefaultCapacities || spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
+        if (usesDefaultCapacities
+                || drawsChains
+                || spec.commandLine().getParseResult().hasMatchedOption("--faults")) {
             throw new ParameterException(
-                    spec.commandLine(), "--overload cannot be combined with --faults or --default-capacities");
+                    spec.commandLine(),
+                    "--overload cannot be combined with --chains, --faults or --default-capacities");
         }
     }
 

@@ -12,23 +12,27 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.FeedState;
+import org.australis.protocol.feed.MissingInput;
 import org.australis.simulation.history.ClusterSample;
 import org.australis.simulation.history.ClusterSampler;
 import org.australis.simulation.history.History;
 import org.australis.simulation.history.SubscriberHistory;
 import org.australis.simulation.invariant.Violation.Severity;
 import org.australis.simulation.workload.InputData;
+import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Row;
 import org.australis.simulation.workload.Topology;
 
 /**
  * A subscriber learns within {@code max_delay} that input is missing or that none reaches it, and each tentative row
- * is true for a subset of the input. The latter is checked for monotonic and masked queries.
+ * is true for a subset of the input. The latter is checked for monotonic and masked queries, for {@link
+ * QueryTemplate#CHAINS}, and for any version that names no absent input.
  */
 final class Stall implements Invariant {
     /** Whether any input can reach the subscriber, and the sources and fragments that cannot. */
@@ -150,15 +154,14 @@ final class Stall implements Invariant {
 
     private static Optional<String> findUntrueRow(History history, SubscriberHistory subscriber) {
         List<Row> expectedRows = history.computeExpectedRows(subscriber);
+        Map<Row, Long> expectedCounts = countRows(expectedRows);
+        Predicate<List<Row>> containsOnlyExpectedRows = rows -> countRows(rows).entrySet().stream()
+                .allMatch(entry -> entry.getValue() <= expectedCounts.getOrDefault(entry.getKey(), 0L));
         Predicate<List<Row>> containsOnlyTrueRows = switch (subscriber
                 .getQuery()
                 .template()
                 .getShape()) {
-            case MONOTONIC -> {
-                Map<Row, Long> expectedCounts = countRows(expectedRows);
-                yield rows -> countRows(rows).entrySet().stream()
-                        .allMatch(entry -> entry.getValue() <= expectedCounts.getOrDefault(entry.getKey(), 0L));
-            }
+            case MONOTONIC -> containsOnlyExpectedRows;
             case MASKED -> {
                 Map<Row, Long> expectedMasks =
                         expectedRows.stream().collect(Collectors.toMap(Stall::getGroup, row -> getLong(row, 2)));
@@ -167,12 +170,27 @@ final class Stall implements Invariant {
                                 .allMatch(row -> Long.bitCount(getLong(row, 2)) == getLong(row, 1)
                                         && (getLong(row, 2) & ~expectedMasks.getOrDefault(getGroup(row), 0L)) == 0);
             }
-            case CONVEX, GENERAL -> rows -> true;
+            case CONVEX, GENERAL ->
+                rows -> !QueryTemplate.CHAINS.contains(subscriber.getQuery().template())
+                        || rows.stream()
+                                .allMatch(row -> getLong(row, row.values().size() - 1) == 0);
         };
         return subscriber.getReceipts().stream()
-                .filter(receipt -> !receipt.listRowsByVersion().stream().allMatch(containsOnlyTrueRows))
+                .filter(receipt -> !receipt.listRowsByVersion().stream().allMatch(containsOnlyTrueRows)
+                        || !streamCompleteVersions(receipt).allMatch(containsOnlyExpectedRows))
                 .findFirst()
                 .map(receipt -> receipt + " is not the result of any subset of the input: " + receipt.rows());
+    }
+
+    /** Returns the rows of each version that names no absent input. */
+    private static Stream<List<Row>> streamCompleteVersions(SubscriberHistory.Receipt receipt) {
+        if (!(receipt.event() instanceof QueryEvent.Tentative event)) {
+            return Stream.empty();
+        }
+        return IntStream.range(0, event.versions().size())
+                .filter(index -> event.versions().get(index).missing().stream()
+                        .noneMatch(entry -> entry.cause() == MissingInput.Cause.ABSENT))
+                .mapToObj(receipt.listRowsByVersion()::get);
     }
 
     private static Map<Row, Long> countRows(List<Row> rows) {

@@ -12,10 +12,17 @@ import org.australis.simulation.workload.QueryTemplate;
 final class RandomQueries {
     private final RandomGenerator random;
     private final boolean trimsInput;
+    private final boolean drawsChains;
     private int queryCount;
 
     /** With {@code trimsInput}, a timestamp may expire before the statement succeeds, so no late query starts at one. */
     RandomQueries(RandomGenerator random, boolean trimsInput) {
+        this(random, trimsInput, false);
+    }
+
+    /** With {@code drawsChains}, every query is one of {@link QueryTemplate#CHAINS}, in several stages. */
+    RandomQueries(RandomGenerator random, boolean trimsInput, boolean drawsChains) {
+        this.drawsChains = drawsChains;
         this.trimsInput = trimsInput;
         this.random = random;
     }
@@ -46,8 +53,10 @@ final class RandomQueries {
     }
 
     private QuerySpec drawQuery(boolean allowsTightBound, String explicitStart) {
-        QueryTemplate template = pickElement(random, QueryTemplate.STANDARD);
-        String placement = pickElement(random, List.of("fused", "fused", "staged", "scattered"));
+        QueryTemplate template = pickElement(random, drawsChains ? QueryTemplate.CHAINS : QueryTemplate.STANDARD);
+        String placement = pickElement(
+                random,
+                drawsChains ? List.of("staged", "scattered") : List.of("fused", "fused", "staged", "scattered"));
 
         boolean tightBound = allowsTightBound && placement.equals("fused") && random.nextInt(3) == 0;
         String start = pickElement(random, List.of("latest", "latest", "earliest", explicitStart));

@@ -35,6 +35,7 @@ public final class RandomSimulation implements SeededSimulation {
     private final SplittableRandom random;
     private final List<FaultKind> faultKinds;
     private final boolean drawsCapacities;
+    private final boolean drawsChains;
     private final List<String> script = new ArrayList<>();
     private boolean hasLatentDamage;
 
@@ -44,6 +45,12 @@ public final class RandomSimulation implements SeededSimulation {
      * @param drawsCapacities whether two thirds of the seeds run with small {@link Capacities}
      */
     public RandomSimulation(long seed, List<FaultKind> faultKinds, boolean drawsCapacities) {
+        this(seed, faultKinds, drawsCapacities, false);
+    }
+
+    /** With {@code drawsChains}, the queries are chains of up to eight stages that detect an untrue row. */
+    public RandomSimulation(long seed, List<FaultKind> faultKinds, boolean drawsCapacities, boolean drawsChains) {
+        this.drawsChains = drawsChains;
         world = new SimulatedWorld(seed);
         random = world.createRandom();
         this.faultKinds = faultKinds;
@@ -77,7 +84,7 @@ public final class RandomSimulation implements SeededSimulation {
             if (retentionNanos != Timestamps.END) {
                 script.add("table retention " + Durations.formatDuration(retentionNanos));
             }
-            RandomQueries randomQueries = new RandomQueries(random, retentionNanos != Timestamps.END);
+            RandomQueries randomQueries = new RandomQueries(random, retentionNanos != Timestamps.END, drawsChains);
             List<QuerySpec> queries = Stream.generate(randomQueries::drawInitialQuery)
                     .limit(random.nextInt(1, 5))
                     .toList();
@@ -116,7 +123,8 @@ public final class RandomSimulation implements SeededSimulation {
     }
 
     private String formatCommand() {
-        String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities");
+        String command = "australis soak " + world.getSeed() + " 1" + (drawsCapacities ? "" : " --default-capacities")
+                + (drawsChains ? " --chains" : "");
         return faultKinds.equals(FaultKind.ALL)
                 ? command
                 : command + " --faults "

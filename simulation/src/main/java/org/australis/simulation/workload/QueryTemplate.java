@@ -177,11 +177,32 @@ public enum QueryTemplate {
         FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end
                                            ORDER BY peak_sum DESC, cell, ts) AS row_rank
               FROM TABLE(TUMBLE(TABLE levels, DESCRIPTOR(ts), INTERVAL '0.5' SECOND)))
-        WHERE row_rank <= 2""");
+        WHERE row_rank <= 2"""),
+    /** Eight stateful operators with overlapping frames. */
+    FRAME_CHAIN(Shape.GENERAL, 800, formatFrameChain(7, "mismatch_count")),
+    /** Like {@code transient_alert}, it has a frame that is longer than an outage after several short ones. */
+    LONG_FRAME_CHAIN(
+            Shape.GENERAL,
+            60_400,
+            formatFrameChain(
+                    3,
+                    "SUM(mismatch_count) OVER (PARTITION BY cell ORDER BY ts RANGE INTERVAL '60' SECOND PRECEDING)")),
+    /** Compares each step of a cumulative sum of positive values with the previous step. */
+    CUMULATE_CHAIN(Shape.GENERAL, 3100, """
+            WITH steps AS (
+              SELECT window_time AS ts, window_start, cell, SUM(id) AS total
+              FROM TABLE(CUMULATE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND, INTERVAL '3' SECOND))
+              GROUP BY window_start, window_end, window_time, cell)
+            SELECT cell, total, CAST(CASE WHEN MAX(total) OVER w > total THEN 1 ELSE 0 END AS BIGINT) AS mismatch_count
+            FROM steps WINDOW w AS (PARTITION BY cell, window_start ORDER BY ts RANGE INTERVAL '0.1' SECOND PRECEDING)""");
 
-    /** All but {@link #DEEP_PIPELINE}, which adds no kind of operator. */
-    public static final List<QueryTemplate> STANDARD =
-            Stream.of(values()).filter(template -> template != DEEP_PIPELINE).toList();
+    /** The last column of these is 0 for every input, but not if a stage combines rows that were computed from different inputs. */
+    public static final List<QueryTemplate> CHAINS = List.of(FRAME_CHAIN, LONG_FRAME_CHAIN, CUMULATE_CHAIN);
+
+    /** All but {@link #DEEP_PIPELINE} and {@link #CHAINS}, which add no kind of operator. */
+    public static final List<QueryTemplate> STANDARD = Stream.of(values())
+            .filter(template -> template != DEEP_PIPELINE && !CHAINS.contains(template))
+            .toList();
 
     /** How the result depends on the set of input rows. Each shape also has the properties of the later ones. */
     public enum Shape {
@@ -202,6 +223,25 @@ public enum QueryTemplate {
         this.shape = shape;
         this.lookbackMillis = lookbackMillis;
         this.select = select;
+    }
+
+    /** Each of {@code frameCount} operators computes its producer's {@code total} again, and counts the rows in which it differs. */
+    private static String formatFrameChain(int frameCount, String lastColumn) {
+        StringBuilder select = new StringBuilder("""
+                WITH level0 AS (
+                  SELECT window_time AS ts, cell, SUM(id) AS total, CAST(0 AS BIGINT) AS mismatch_count
+                  FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '0.1' SECOND))
+                  GROUP BY window_start, window_time, cell)""");
+        for (int level = 1; level <= frameCount; level++) {
+            select.append("""
+                    , level%s AS (
+                      SELECT ts, cell, total AS term, SUM(total) OVER w AS total,
+                             SUM(mismatch_count) OVER w + %s AS mismatch_count
+                      FROM level%s p WINDOW w AS (PARTITION BY cell ORDER BY ts RANGE INTERVAL '0.1' SECOND PRECEDING))
+                    """.formatted(
+                    level, level == 1 ? "0" : "CASE WHEN SUM(p.term) OVER w = p.total THEN 0 ELSE 1 END", level - 1));
+        }
+        return select + "SELECT cell, total, " + lastColumn + " FROM level" + frameCount;
     }
 
     public Shape getShape() {
