@@ -8,6 +8,7 @@ import org.australis.core.time.InputProgress;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.Segment;
+import org.australis.dataflow.lane.ChannelLineage;
 import org.australis.protocol.feed.MissingInput;
 
 /** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
@@ -18,6 +19,7 @@ final class InputChannel implements InputProgress {
     private final FeedReceiver receiver;
     private final Supplier<MissingInput> producerSupplier;
     private final Supplier<List<String>> replicaSupplier;
+    private boolean mustBeContinuous;
 
     /**
      * Creates a channel.
@@ -40,6 +42,17 @@ final class InputChannel implements InputProgress {
         receiver.enableDeferredExtension();
         this.producerSupplier = producerSupplier;
         this.replicaSupplier = replicaSupplier;
+    }
+
+    /** Makes the channel follow one replica, with copies of the others in {@code directory}, and its reader check the lineage. */
+    void requireContinuity(String directory) {
+        mustBeContinuous = true;
+        receiver.followOneReplica(directory);
+    }
+
+    /** As {@code FragmentInput.listLineages}. */
+    ChannelLineage findLineage(long from, long to) {
+        return new ChannelLineage(feed.findLineage(from, to), mustBeContinuous);
     }
 
     Feed getFeed() {

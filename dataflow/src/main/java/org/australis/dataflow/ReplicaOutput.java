@@ -50,6 +50,12 @@ final class ReplicaOutput {
         for (int index = 0; index < feeds.size(); index++) {
             Feed feed = feeds.get(index);
             Segment segment = encoded.segments().get(index);
+            if (encoded.overwritesSpan()) {
+                if (!feed.overwriteSpan(segment).isEmpty()) {
+                    broadcasters.get(index).publish(segment, originNanos, isRevision);
+                }
+                continue;
+            }
             for (Segment part : isImprovement ? feed.labelAsImprovement(segment) : List.of(segment)) {
                 if (part.to() > feed.getStableFrontier()
                         && (!feed.accept(part, true).isEmpty() || part.isStable())) {

@@ -13,8 +13,11 @@ import org.australis.core.time.InputProgress;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.FeedReceiver;
+import org.australis.dataflow.feed.Lineage;
+import org.australis.dataflow.lane.ChannelLineage;
 import org.australis.dataflow.lane.FragmentInput;
 import org.australis.dataflow.lane.SUnion;
+import org.australis.engine.plan.LineageRole;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
@@ -289,6 +292,14 @@ final class StageInputs implements FragmentInput {
     }
 
     @Override
+    public List<ChannelLineage> listLineages(long from, long to) {
+        return Stream.concat(
+                        channels.stream().map(channel -> channel.findLineage(from, to)),
+                        emptyScans.stream().map(_ -> new ChannelLineage(Lineage.ABSENT, false)))
+                .toList();
+    }
+
+    @Override
     public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
         List<MissingInput> missing = new ArrayList<>(emptyScans);
         channels.forEach(channel -> channel.read(from, to, sink, missing));
@@ -311,10 +322,15 @@ final class StageInputs implements FragmentInput {
             QueryPlan.StageInput producer,
             Consumer<RuntimeException> failureListener) {
         boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
-        UnionUpdater listener = new UnionUpdater(union, !hasVersions, failureListener);
+        boolean mustBeContinuous =
+                LineageRole.findRole(query.getEntry().plan(), producer).needsContinuousOutput();
+        UnionUpdater listener = new UnionUpdater(union, !hasVersions, mustBeContinuous, failureListener);
         List<InputChannel> added = producer.scan()
                 ? factory.createScanChannels(port, producer.index(), id.partition(), listener)
                 : factory.createStageChannels(port, producer.index(), id.partition(), listener);
+        for (int index = 0; mustBeContinuous && index < added.size(); index++) {
+            added.get(index).requireContinuity(directory + "/copies-" + (channels.size() + index));
+        }
         channels.addAll(added);
         if (hasVersions) {
             versionChannels.addAll(added);

@@ -9,12 +9,25 @@ import org.australis.dataflow.feed.Segment;
 import org.australis.dataflow.lane.SUnion;
 
 /** Reports the changes of one input feed to its stage's union. */
-record UnionUpdater(SUnion union, boolean startsDeadlines, Consumer<RuntimeException> failureListener)
+record UnionUpdater(
+        SUnion union, boolean startsDeadlines, boolean mustBeContinuous, Consumer<RuntimeException> failureListener)
         implements FeedReceiver.Listener {
     @Override
     public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
-        changedSpans.forEach(span -> union.recordChange(span, originNanos));
+        for (Span span : changedSpans) {
+            if (mustBeContinuous && !segment.isStable()) {
+                union.recordLineageChange(span, originNanos);
+            } else {
+                union.recordChange(span, originNanos);
+            }
+        }
         union.recordBoundary(segment.from(), segment.to(), startsDeadlines ? originNanos : OriginTimeline.NO_ORIGIN);
+    }
+
+    @Override
+    public void onReplicaChange(List<Span> changedSpans) {
+        changedSpans.forEach(span -> union.recordLineageChange(span, OriginTimeline.NO_ORIGIN));
+        union.scheduleRefresh();
     }
 
     @Override

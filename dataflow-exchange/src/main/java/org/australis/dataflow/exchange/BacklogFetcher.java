@@ -39,6 +39,7 @@ final class BacklogFetcher implements SessionHandler {
 
     private long unverifiedEnd = Timestamps.BEGINNING;
     private @Nullable Upstream source;
+    private @Nullable Upstream followed;
     private @Nullable Session session;
     private FeedRequest.@Nullable Fetch request;
     private boolean isTentativeFetch;
@@ -64,6 +65,16 @@ final class BacklogFetcher implements SessionHandler {
         if (postponed) {
             close();
         }
+    }
+
+    /** Fetches tentative spans only from {@code upstream}, and at once if the feed lacks part of that replica's lineage. */
+    void setFollowedUpstream(@Nullable Upstream upstream) {
+        if (upstream != null && !upstream.equals(followed) && feed.hasDiscontinuity()) {
+            verifiedSpans.remove(Timestamps.BEGINNING, Timestamps.END);
+            unverifiedEnd = feed.getLiveFrontier();
+            nextGapRetryNanos = endpoint.monotonicNanos();
+        }
+        followed = upstream;
     }
 
     void recordConsumerProgress() {
@@ -133,6 +144,7 @@ final class BacklogFetcher implements SessionHandler {
         }
         Upstream best = upstreams.stream()
                 .filter(upstream -> isUsable(upstream) && upstream.getLiveFrontier() > lastStableFrontier)
+                .filter(upstream -> followed == null || upstream.equals(followed))
                 .min(Comparator.comparingInt(Upstream::getAbsentWeight))
                 .orElse(null);
         // A busy producer is about to have more, or stable, output.
@@ -198,7 +210,7 @@ final class BacklogFetcher implements SessionHandler {
         lastActivityNanos = endpoint.monotonicNanos();
         switch (FeedMessage.read(reader)) {
             case FeedMessage.Data data -> {
-                receiver.acceptFetched(data.segment());
+                receiver.acceptFetched(Objects.requireNonNull(source), data.segment());
                 if (!isTentativeFetch && feed.isStablePrefixFull()) {
                     close();
                 }

@@ -50,6 +50,9 @@ public final class FeedReceiver {
          */
         void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive);
 
+        /** The tentative segments of {@code changedSpans} have been replaced by those of another replica. */
+        default void onReplicaChange(List<Span> changedSpans) {}
+
         /** Tentative segments have become stable without a change of their rows. */
         void onConfirmation();
 
@@ -75,6 +78,7 @@ public final class FeedReceiver {
 
     private boolean isExtensionScheduled;
     private @Nullable SegmentMerger merger;
+    private @Nullable ReplicaFollower follower;
     private @Nullable SubscriberMemory memory;
     private boolean closed;
 
@@ -110,6 +114,11 @@ public final class FeedReceiver {
         merger = newMerger;
     }
 
+    /** Takes tentative segments from one replica at a time, and keeps those of the others in {@code directory}. */
+    public void followOneReplica(String directory) {
+        follower = new ReplicaFollower(endpoint, feed, directory);
+    }
+
     /** Discards what arrives outside {@code span} from now on. Other versions of the query produce that output. */
     public void limitSpan(Span span) {
         acceptedSpan = span;
@@ -139,6 +148,7 @@ public final class FeedReceiver {
             return;
         }
         selector.poll();
+        pollFollower();
         for (Segment segment :
                 recentVersions.removeDueSegments(selector.getActiveUpstreams(), endpoint.monotonicNanos())) {
             if (!closed && !feed.findSpansLackingInputOf(segment).isEmpty()) {
@@ -147,6 +157,18 @@ public final class FeedReceiver {
         }
         if (!closed) {
             fetcher.poll(selector.listStableSources(), selector.getActiveUpstreams());
+        }
+    }
+
+    private void pollFollower() {
+        ReplicaFollower current = follower;
+        List<Span> changedSpans =
+                current == null ? null : tryUpdateFeed(() -> current.pollReplicas(selector.getUpstreams()));
+        if (current != null && changedSpans != null) {
+            fetcher.setFollowedUpstream(current.getFollowedUpstream());
+            if (!changedSpans.isEmpty()) {
+                listener.onReplicaChange(changedSpans);
+            }
         }
     }
 
@@ -251,6 +273,9 @@ public final class FeedReceiver {
         confirmations.clear();
         fetcher.close();
         selector.close();
+        if (follower != null) {
+            follower.close();
+        }
     }
 
     Span getAcceptedSpan() {
@@ -277,7 +302,7 @@ public final class FeedReceiver {
         }
         boolean hasTimeToWait = originNanos == OriginTimeline.NO_ORIGIN
                 || endpoint.monotonicNanos() - originNanos < WORSE_SEGMENT_DELAY_NANOS;
-        if (!segment.isStable() && hasTimeToWait && isBetterVersionLikely(segment)) {
+        if (follower == null && !segment.isStable() && hasTimeToWait && isBetterVersionLikely(segment)) {
             endpoint.scheduler()
                     .schedule(WORSE_SEGMENT_DELAY_NANOS, () -> mergeLive(sender, segment, originNanos, isRevision));
         } else {
@@ -323,10 +348,10 @@ public final class FeedReceiver {
         }
     }
 
-    void acceptFetched(Segment received) {
+    void acceptFetched(Upstream sender, Segment received) {
         Segment segment = clipSegment(received);
         if (segment != null) {
-            updateFeed(segment, () -> acceptSegment(segment, true), OriginTimeline.NO_ORIGIN, false);
+            updateFeed(segment, () -> acceptSegment(sender, segment, true), OriginTimeline.NO_ORIGIN, false);
         }
     }
 
@@ -340,14 +365,18 @@ public final class FeedReceiver {
     private void mergeLive(Upstream sender, Segment segment, long originNanos, boolean isRevision) {
 
         if (merger == null
+                && follower == null
                 && selector.getActiveUpstreams().size() > 1
                 && MissingInputs.weighAbsentInput(segment.missing()) > 0) {
             recentVersions.addSegment(segment.loadIntoMemory(), sender, endpoint.monotonicNanos());
         }
-        updateFeed(segment, () -> acceptSegment(segment, isRevision), originNanos, true);
+        updateFeed(segment, () -> acceptSegment(sender, segment, isRevision), originNanos, true);
     }
 
-    private List<Span> acceptSegment(Segment segment, boolean isRevision) {
+    private List<Span> acceptSegment(Upstream sender, Segment segment, boolean isRevision) {
+        if (follower != null) {
+            return follower.mergeSegment(sender, segment);
+        }
         return merger != null ? merger.mergeSegment(segment, isRevision) : feed.accept(segment, isRevision);
     }
 

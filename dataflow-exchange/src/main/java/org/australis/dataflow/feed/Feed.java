@@ -75,6 +75,20 @@ public final class Feed {
         return last == null ? List.of() : MissingInputs.mergeReturnedInput(last.missing());
     }
 
+    /** Returns the lineage of a span that ends by {@link #findAbsenceChange}. */
+    public Lineage findLineage(long from, long to) {
+        if (from < log.getEnd()) {
+            return Lineage.COMPLETE;
+        }
+        List<Segment> segments = read(from, to);
+        return segments.isEmpty() ? Lineage.ABSENT : Lineage.concatenateLineages(segments);
+    }
+
+    public Lineage getLineageAtLiveFrontier() {
+        Segment last = overlay.findLast();
+        return last == null ? Lineage.COMPLETE : last.getLineage();
+    }
+
     /** Returns the start of the first stable segment beyond the stable frontier, or {@code Timestamps.END}. */
     public long findEarlyStableStart() {
         return overlay.findFirstStableStart();
@@ -129,6 +143,46 @@ public final class Feed {
             store(incoming.slice(span.from(), span.to()));
         }
         return changed.toList();
+    }
+
+    /**
+     * Stores a tentative segment in place of any other tentative content, so that the feed repeats one producer's lineage.
+     *
+     * @return as {@link #accept}
+     */
+    public List<Span> overwriteSpan(Segment segment) {
+        if (segment.to() <= log.getEnd()) {
+            return List.of();
+        }
+        liveFrontier = Math.max(liveFrontier, segment.to());
+        Segment incoming = segment.slice(log.getEnd(), Timestamps.END);
+        SpanSet changed = new SpanSet();
+        changed.add(incoming.from(), incoming.to());
+        for (Segment overlapping : overlay.findOverlapping(incoming.from(), incoming.to())) {
+            Segment old = overlapping.slice(incoming.from(), incoming.to());
+            if (old.isStable()
+                    || (old.getLineage().equalsInSpan(incoming.getLineage(), old.from(), old.to())
+                            && !MissingInputs.lacksOtherInput(old.missing(), incoming.missing())
+                            && !haveDifferentRows(old, incoming))) {
+                changed.remove(old.from(), old.to());
+            }
+        }
+        changed.toList().forEach(span -> store(incoming.slice(span.from(), span.to())));
+        return changed.toList();
+    }
+
+    /** Returns whether the feed has a gap or a change of lineage between its stable and live frontiers. */
+    public boolean hasDiscontinuity() {
+        long cursor = log.getEnd();
+        Lineage lineage = Lineage.COMPLETE;
+        for (Segment segment : overlay.findOverlapping(cursor, Timestamps.END)) {
+            if (segment.from() > cursor || !lineage.isContinuedBy(segment.getLineage(), cursor)) {
+                return true;
+            }
+            cursor = segment.to();
+            lineage = segment.getLineage();
+        }
+        return false;
     }
 
     /**
@@ -248,16 +302,20 @@ public final class Feed {
         }
         long cursor = Math.max(from, log.getEnd());
         List<MissingInput> missing = List.of();
+        Lineage lineage = Lineage.COMPLETE;
         for (Segment segment : overlay.findOverlapping(cursor, limit)) {
 
             if (cursor == from && segment.from() > from) {
                 return segment.from();
             }
             if (cursor > from
-                    && (segment.from() > cursor || !MissingInputs.haveSameAbsentInput(segment.missing(), missing))) {
+                    && (segment.from() > cursor
+                            || !lineage.isContinuedBy(segment.getLineage(), cursor)
+                            || !MissingInputs.haveSameAbsentInput(segment.missing(), missing))) {
                 return cursor;
             }
             missing = segment.missing();
+            lineage = segment.getLineage();
             cursor = segment.to();
         }
         return cursor == from ? limit : Math.min(cursor, limit);

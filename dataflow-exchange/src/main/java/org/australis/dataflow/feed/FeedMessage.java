@@ -10,6 +10,7 @@ import org.australis.protocol.feed.MissingInput;
 public sealed interface FeedMessage {
     int REVISION_FLAG = 1;
     int DIGEST_FLAG = 2;
+    int LINEAGE_FLAG = 4;
 
     /**
      * A segment.
@@ -146,9 +147,15 @@ public sealed interface FeedMessage {
         message.segment().write(writer);
         writer.writeLong(message.originNanos());
         long digest = message.segment().getKnownDigest();
-        writer.writeByte((message.isRevision() ? REVISION_FLAG : 0) | (digest != 0 ? DIGEST_FLAG : 0));
+        boolean hasLineage = !message.segment().getLineage().equals(Lineage.COMPLETE);
+        writer.writeByte((message.isRevision() ? REVISION_FLAG : 0)
+                | (digest != 0 ? DIGEST_FLAG : 0)
+                | (hasLineage ? LINEAGE_FLAG : 0));
         if (digest != 0) {
             writer.writeLong(digest);
+        }
+        if (hasLineage) {
+            message.segment().getLineage().write(writer);
         }
     }
 
@@ -157,7 +164,10 @@ public sealed interface FeedMessage {
         long originNanos = reader.readLong();
         int flags = reader.readByte();
         segment.recordDigest((flags & DIGEST_FLAG) != 0 ? reader.readLong() : 0);
-        return new Data(segment, originNanos, (flags & REVISION_FLAG) != 0);
+        return new Data(
+                (flags & LINEAGE_FLAG) != 0 ? segment.withLineage(Lineage.read(reader)) : segment,
+                originNanos,
+                (flags & REVISION_FLAG) != 0);
     }
 
     private static Span readSpan(WireReader reader) {

@@ -53,7 +53,7 @@ public final class Overlay {
     }
 
     /** While the storage is congested, segments that end by {@code time} are removed instead of spilled. */
-    void allowEvictionBefore(long time) {
+    public void allowEvictionBefore(long time) {
         evictableEnd = Math.max(evictableEnd, time);
     }
 
@@ -131,7 +131,7 @@ public final class Overlay {
     /** Makes the segments of a span without gaps stable. Their rows stay where they are. */
     void markStable(long from, long to) {
         List<Segment> parts = findOverlapping(from, to).stream()
-                .map(segment -> segment.slice(from, to).withMissing(List.of()))
+                .map(segment -> segment.slice(from, to).withMissing(List.of()).withLineage(Lineage.COMPLETE))
                 .toList();
         remove(from, to);
         parts.forEach(part -> segmentsByStart.put(part.from(), part));
@@ -182,10 +182,12 @@ public final class Overlay {
         Segment segment = run.size() == 1
                 ? run.getFirst()
                 : Segment.create(
-                        run.getFirst().from(),
-                        run.getLast().to(),
-                        Batch.concatenate(run.stream().map(Segment::decodeRows).toList()),
-                        run.getFirst().missing());
+                                run.getFirst().from(),
+                                run.getLast().to(),
+                                Batch.concatenate(
+                                        run.stream().map(Segment::decodeRows).toList()),
+                                run.getFirst().missing())
+                        .withLineage(run.getFirst().getLineage());
         if (run.size() > 1 && run.stream().allMatch(part -> part.getRowCount() == 0 || part.getKnownDigest() != 0)) {
             segment.recordDigest(run.stream().mapToLong(Segment::getKnownDigest).sum());
         }
@@ -208,6 +210,7 @@ public final class Overlay {
             byteCount += next.estimateBytes();
             if (byteCount > blockBytes * 3L / 4
                     || next.payload().isSpilled()
+                    || !next.getLineage().equals(oldest.getLineage())
                     || !next.payload().isWithin(next.from(), next.to())
                     || !next.missing()
                             .equals(

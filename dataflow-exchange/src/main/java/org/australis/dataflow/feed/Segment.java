@@ -18,8 +18,10 @@ public final class Segment {
     private final long to;
     private final List<MissingInput> missing;
     private final Payload payload;
+    private final Lineage lineage;
 
-    private Segment(long from, long to, List<MissingInput> missing, Payload payload) {
+    private Segment(long from, long to, List<MissingInput> missing, Payload payload, Lineage lineage) {
+        this.lineage = lineage;
         this.from = from;
         this.to = to;
         this.missing = missing;
@@ -27,7 +29,7 @@ public final class Segment {
     }
 
     public static Segment create(long from, long to, Batch rows, List<MissingInput> missing) {
-        Segment segment = new Segment(from, to, missing, Payload.encode(rows));
+        Segment segment = new Segment(from, to, missing, Payload.encode(rows), Lineage.COMPLETE);
         if (!segment.isValid()) {
             throw new IllegalArgumentException(
                     "the span " + new Span(from, to) + " is empty or does not contain its rows");
@@ -36,8 +38,12 @@ public final class Segment {
     }
 
     public static Segment read(WireReader reader) {
-        Segment segment =
-                new Segment(reader.readLong(), reader.readLong(), MissingInputCodec.read(reader), Payload.read(reader));
+        Segment segment = new Segment(
+                reader.readLong(),
+                reader.readLong(),
+                MissingInputCodec.read(reader),
+                Payload.read(reader),
+                Lineage.COMPLETE);
         if (!segment.isValid()) {
             throw reader.createError("the span of " + segment + " is empty or does not contain its rows");
         }
@@ -61,6 +67,15 @@ public final class Segment {
 
     public List<MissingInput> missing() {
         return missing;
+    }
+
+    /** It is {@link Lineage#COMPLETE} also if no consumer needs it. {@link #write} omits it. */
+    public Lineage getLineage() {
+        return lineage;
+    }
+
+    public Segment withLineage(Lineage newLineage) {
+        return lineage.equals(newLineage) ? this : new Segment(from, to, missing, payload, newLineage);
     }
 
     public boolean isStable() {
@@ -115,7 +130,8 @@ public final class Segment {
         }
         long sliceFrom = Math.max(from, spanFrom);
         long sliceTo = Math.min(to, spanTo);
-        return new Segment(sliceFrom, sliceTo, missing, payload.overlaps(sliceFrom, sliceTo) ? payload : Payload.EMPTY);
+        return new Segment(
+                sliceFrom, sliceTo, missing, payload.overlaps(sliceFrom, sliceTo) ? payload : Payload.EMPTY, lineage);
     }
 
     /** Returns this segment extended by the next one if that adds no row and no information; otherwise null. */
@@ -124,22 +140,23 @@ public final class Segment {
         boolean extendable = to == next.from
                 && next.getRowCount() == 0
                 && payload.isWithin(from, to)
-                && missing.equals(next.missing);
-        return extendable ? new Segment(from, next.to, missing, payload) : null;
+                && missing.equals(next.missing)
+                && lineage.equals(next.lineage);
+        return extendable ? new Segment(from, next.to, missing, payload, lineage) : null;
     }
 
     Segment withMissing(List<MissingInput> newMissing) {
-        return new Segment(from, to, newMissing, payload);
+        return new Segment(from, to, newMissing, payload, lineage);
     }
 
     /** Returns an equal segment that shares the list of missing input with {@code other}, if the lists are equal. */
     Segment shareMissing(Segment other) {
-        return missing.equals(other.missing) ? new Segment(from, to, other.missing, payload) : this;
+        return missing.equals(other.missing) ? new Segment(from, to, other.missing, payload, lineage) : this;
     }
 
     /** Returns an equal segment that does not depend on a spill file. */
     public Segment loadIntoMemory() {
-        return new Segment(from, to, missing, payload.loadIntoMemory());
+        return new Segment(from, to, missing, payload.loadIntoMemory(), lineage);
     }
 
     Payload payload() {

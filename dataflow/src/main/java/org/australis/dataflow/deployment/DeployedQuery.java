@@ -30,6 +30,7 @@ import org.australis.engine.PipelineCompiler;
 import org.australis.engine.PipelineFactory;
 import org.australis.engine.PipelineOptions;
 import org.australis.engine.StreamMatcher;
+import org.australis.engine.plan.LineageRole;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.jspecify.annotations.Nullable;
@@ -252,7 +253,8 @@ public final class DeployedQuery {
                 identity,
                 capacities.stepRowCount(),
                 getStep(step).outputKeys(),
-                countOutputs(step));
+                countOutputs(step),
+                LineageRole.findRole(entry.plan(), step));
     }
 
     private PipelineFactory createFactory(QueryPlan.StageInput step) {

@@ -69,7 +69,7 @@ public final class Fragment {
 
         memory = resources.memory();
         snapshots = new LaneSnapshots(program.lookback(), memory);
-        reviser = new Reviser(program.lookback(), timeline, snapshots);
+        reviser = new Reviser(program.lookback(), program.lineageRole(), timeline, snapshots);
         revisionTimer = new WakeupTimer(environment, this::startDueRevision);
         lanes = new Lanes(environment, program, union, stableLane, backlog, output, runner, reviser);
     }
@@ -331,7 +331,9 @@ public final class Fragment {
                     case CONFIRM -> lanes.confirmOutput();
                     case FORK -> forkTentativeLane();
                     case TENTATIVE -> {
-                        if (!lanes.trySkipToLiveEdge() && !lanes.tryCatchUpInOrder()) {
+                        if (lanes.trySkipToLiveEdge()) {
+                            scheduleRevisionCheck();
+                        } else if (!lanes.tryCatchUpInOrder()) {
                             laneListener.startStep(backgroundSlot);
                         }
                     }
@@ -382,6 +384,11 @@ public final class Fragment {
         @Override
         public void onOutput(@Nullable EncodedBucket bucket) {
             long now = environment.clock().monotonicNanos();
+            if (work == Work.REVISION && wouldSuspendOutput(lane)) {
+                reviser.abandonRevision(now);
+                scheduleRevisionCheck();
+                return;
+            }
             if (bucket != null) {
                 output.emit(
                         bucket,
@@ -434,6 +441,12 @@ public final class Fragment {
             case TENTATIVE -> lanes.getLiveLane();
             case REVISION -> getRevision().getLane();
         };
+    }
+
+    /** A revision that overtakes its producer's revision mixes lineages. It must not replace a tentative lane that does not. */
+    private boolean wouldSuspendOutput(Lane revisionLane) {
+        long frontier = lanes.getLiveLane().getOutputFrontier();
+        return revisionLane.getMixedEnd() > frontier && lanes.getLiveLane().getMixedEnd() <= frontier;
     }
 
     private Revision getRevision() {

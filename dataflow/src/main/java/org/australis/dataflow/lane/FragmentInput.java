@@ -42,6 +42,11 @@ public interface FragmentInput {
         return limit;
     }
 
+    /** Returns the lineage of each channel in a span that ends by {@link #findAbsenceChange}. */
+    default List<ChannelLineage> listLineages(long from, long to) {
+        return List.of();
+    }
+
     /** Returns the rows of a span from a batch that {@link #read} has passed. It may be called on another thread. */
     default Batch selectRows(Batch rows, long from, long to) {
         return rows;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.australis.core.time.Timestamps;
 import org.australis.engine.PipelineFactory;
+import org.australis.engine.plan.LineageRole;
 import org.australis.protocol.feed.MissingInput;
 
 /**
@@ -26,11 +27,44 @@ public record FragmentProgram(
         MissingInput identity,
         int stepRowCount,
         List<Integer> outputKeys,
-        int outputCount) {
+        int outputCount,
+        LineageRole lineageRole) {
+    public FragmentProgram(
+            String name,
+            PipelineFactory factory,
+            Supplier<PipelineFactory> compiler,
+            long start,
+            long lookback,
+            MissingInput identity,
+            int stepRowCount,
+            List<Integer> outputKeys,
+            int outputCount) {
+        this(
+                name,
+                factory,
+                compiler,
+                start,
+                lookback,
+                identity,
+                stepRowCount,
+                outputKeys,
+                outputCount,
+                LineageRole.NONE);
+    }
+
     /** Returns an equal program that may run concurrently with this one. */
     FragmentProgram recompile() {
         return new FragmentProgram(
-                name, compiler.get(), compiler, start, lookback, identity, stepRowCount, outputKeys, outputCount);
+                name,
+                compiler.get(),
+                compiler,
+                start,
+                lookback,
+                identity,
+                stepRowCount,
+                outputKeys,
+                outputCount,
+                lineageRole);
     }
 
     /** Returns a time up to {@code duration} before {@code outputFrom} whose output the retained input suffices for. */

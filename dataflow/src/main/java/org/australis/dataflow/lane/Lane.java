@@ -2,12 +2,16 @@ package org.australis.dataflow.lane;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.australis.core.AustralisException;
+import org.australis.core.batch.Batch;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.feed.Lineage;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
+import org.australis.engine.plan.LineageRole;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: a bucket is stable only if it ends at or before the stable frontier, and no input was absent from it or from
  * a step within the lookback. Input that commits after the lane has passed it does not make the state complete.
  *
+ * <p>Output that would combine two lineages of one channel is true for no input. Its buckets have no rows, and name this fragment as absent.
+ *
  * <p>While a {@link Step} is unfinished, only the getters of positions and statistics may be called.
  */
 public final class Lane {
@@ -26,6 +32,7 @@ public final class Lane {
     private @Nullable Pipeline pipeline;
 
     private AbsenceTracker absences;
+    private LineageTracker lineages;
     private List<MissingInput> outputMissing = List.of();
     private long outputFrom;
     private long cursor;
@@ -39,6 +46,7 @@ public final class Lane {
     /** Continues a pipeline that has been advanced to {@code cursor}. */
     public Lane(FragmentProgram program, Pipeline pipeline, long cursor) {
         this(program, pipeline, cursor, cursor);
+        lineages.recordCompleteState();
         stateBytes = pipeline.estimateStateBytes();
         exclusiveBytes = stateBytes;
         errorCount = pipeline.getErrorCount();
@@ -49,6 +57,7 @@ public final class Lane {
         this.pipeline = pipeline;
         this.cursor = cursor;
         this.outputFrom = outputFrom;
+        lineages = new LineageTracker(program.lookback());
         absences = new AbsenceTracker(program.lookback());
     }
 
@@ -63,6 +72,7 @@ public final class Lane {
         if (needsFork(newOutputFrom)) {
             branch = new Lane(program, getPipeline().fork(), cursor, newOutputFrom);
             branch.absences.addAll(absences);
+            branch.lineages = lineages.createCopy();
             branch.exclusiveBytes = estimateBranchBytes(newOutputFrom);
         }
         branch.errorCount = errorCount;
@@ -118,6 +128,7 @@ public final class Lane {
         if (program.findWarmUpStart(newOutputFrom) > cursor) {
             cursor = program.findWarmUpStart(newOutputFrom);
             releasePipeline();
+            lineages = new LineageTracker(program.lookback());
             absences = new AbsenceTracker(program.lookback());
         }
     }
@@ -176,6 +187,11 @@ public final class Lane {
         exclusiveBytes = 0;
     }
 
+    /** Returns the end of the output that is withheld because it would mix lineages. */
+    long getMixedEnd() {
+        return lineages.getMixedEnd();
+    }
+
     /** Returns whether input was absent from the last step. */
     boolean lacksCurrentInput() {
         return lacksCurrentInput;
@@ -195,7 +211,17 @@ public final class Lane {
         long to = rowLimit > stableFrontier || !absences.isEmpty()
                 ? input.findAbsenceChange(cursor, absences.findExpiry(cursor, rowLimit))
                 : rowLimit;
+        if (to <= stableFrontier || !tracksLineage()) {
+            lineages.recordCompleteState();
+        } else {
+            lineages.beginStep(input.listLineages(cursor, to), cursor);
+            to = cursor < getMixedEnd() ? Math.min(to, getMixedEnd()) : to;
+        }
         return new Step(input, to, to <= stableFrontier);
+    }
+
+    private boolean tracksLineage() {
+        return !program.lineageRole().equals(LineageRole.NONE);
     }
 
     /** Input that has been read. {@link #computeOutput} may run on another thread, and {@link #advanceLane} follows on the loop. */
@@ -265,11 +291,26 @@ public final class Lane {
             }
             boundary = chunk.boundary();
             List<MissingInput> current = trackMissing(missing, from, boundary, isCommitted);
+            Lineage lineage = isCommitted || !tracksLineage() ? Lineage.COMPLETE : lineages.finishStep(from, boundary);
+            Batch rows = chunk.rows();
+            if (from < getMixedEnd()) {
+                rows = Batch.EMPTY;
+                lineage = Lineage.ABSENT;
+                current = MissingInputs.merge(Stream.concat(
+                                current.stream(),
+                                Stream.of(program.identity()
+                                        .withCause(MissingInput.Cause.ABSENT)
+                                        .withSince(from)))
+                        .toList());
+            }
             // An unchanged list is sent and stored once.
             outputMissing = MissingInputs.differOnlyInLaterStart(current, outputMissing) ? outputMissing : current;
             return from < outputFrom
                     ? null
-                    : EncodedBucket.encode(new Bucket(from, boundary, chunk.rows(), outputMissing), program);
+                    : EncodedBucket.encode(
+                            new Bucket(from, boundary, rows, outputMissing),
+                            program.lineageRole().tagsOutput() ? lineage : Lineage.COMPLETE,
+                            program);
         }
 
         public void advanceLane() {

@@ -230,6 +230,8 @@ final class Lanes {
             return false;
         }
 
+        // A fault may block the stable lane, and the span then needs a revision.
+        reviser.recordChange(new Span(lane.getOutputFrontier(), edge), OriginTimeline.NO_ORIGIN, now);
         lane.skipOutputTo(edge);
         return true;
     }

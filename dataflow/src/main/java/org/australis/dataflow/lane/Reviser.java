@@ -2,12 +2,14 @@ package org.australis.dataflow.lane;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.australis.core.time.Span;
 import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.lane.Revision.Change;
+import org.australis.engine.plan.LineageRole;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * </table>
  *
  * <p>Invariant: without such a fault, output is revised a second time only for input that has met its deadline, and never in an overload.
+ * A stage that needs one lineage of its input is exempt, since it has no output while it has read only part of a revision.
  */
 final class Reviser {
     /** After a live revision, the next waits this many times as long as it took. */
@@ -37,6 +40,7 @@ final class Reviser {
     private record LiveChange(Change change, long dueNanos, boolean isOnTime) {}
 
     private final long lookback;
+    private final LineageRole lineageRole;
 
     private final OriginTimeline timeline;
     private final List<LiveChange> liveChanges = new ArrayList<>();
@@ -58,7 +62,8 @@ final class Reviser {
 
     private long pauseEndNanos = Long.MIN_VALUE;
 
-    Reviser(long lookback, OriginTimeline timeline, LaneSnapshots snapshots) {
+    Reviser(long lookback, LineageRole lineageRole, OriginTimeline timeline, LaneSnapshots snapshots) {
+        this.lineageRole = lineageRole;
         this.lookback = lookback;
         this.timeline = timeline;
         this.snapshots = snapshots;
@@ -145,6 +150,13 @@ final class Reviser {
         revision = null;
     }
 
+    /** Ends the revision. The changes that its lane has not reached get another. */
+    void abandonRevision(long now) {
+        Revision abandoned = Objects.requireNonNull(revision);
+        finishRevision(now);
+        abandoned.listUnreadChanges().forEach(change -> recordChange(change.span(), change.originNanos(), now));
+    }
+
     void clear() {
         snapshots.clear();
         clearLiveChanges();
@@ -162,7 +174,7 @@ final class Reviser {
         for (LiveChange live : changes) {
             Span span = live.change().span();
             long originNanos = live.change().originNanos();
-            if (originNanos <= findExpiredOrigin(now)
+            if ((originNanos <= findExpiredOrigin(now) && !lineageRole.needsContinuousInput())
                     || span.to() <= settledEnd
                     || (!mayRepeat(live, now) && Timestamps.add(span.to(), lookback) <= revisedEnd)) {
                 backlogChanges.add(span.from(), span.to());
@@ -186,10 +198,7 @@ final class Reviser {
                 && !wasOverloaded(now)
                 && isBlockedByFault.getAsBoolean()) {
             // Changes that are less than a lookback apart would otherwise have their common output computed twice.
-            long from = last.from();
-            for (Span earlier : backlogChanges.toList().reversed()) {
-                from = Timestamps.add(earlier.to(), lookback) >= from ? earlier.from() : from;
-            }
+            long from = extendOverBacklog(last).from();
             Lane lane = tryBranch(from, from, stableLane, brancher);
             if (lane != null) {
                 backlogChanges.remove(from, last.to());
@@ -216,6 +225,15 @@ final class Reviser {
             to = Math.max(to, span.to());
             outputFrom = Math.min(outputFrom, !mayRepeat(live, now) ? Math.max(span.from(), revisedEnd) : span.from());
         }
+        if (lineageRole.needsContinuousOutput() || lineageRole.needsContinuousInput()) {
+            // The lane reads every change within a lookback, so its output continues the stored output only if it
+            // revises them all.
+            Span span = extendOverBacklog(new Span(Math.min(from, outputFrom), to));
+            from = span.from();
+            to = span.to();
+            outputFrom = from;
+            changes.add(new Change(span, OriginTimeline.NO_ORIGIN));
+        }
         Lane lane = tryBranch(Math.min(from, outputFrom), outputFrom, stableLane, brancher);
         if (lane == null) {
             return;
@@ -238,6 +256,19 @@ final class Reviser {
         clearLiveChanges();
     }
 
+    /** Extends {@code span} over the changes of backlog that follow one another within a lookback. */
+    private Span extendOverBacklog(Span span) {
+        long from = span.from();
+        long to = span.to();
+        for (Span earlier : backlogChanges.toList().reversed()) {
+            from = Timestamps.add(earlier.to(), lookback) >= from ? Math.min(from, earlier.from()) : from;
+        }
+        for (Span later : backlogChanges.toList()) {
+            to = Timestamps.add(to, lookback) >= later.from() ? Math.max(to, later.to()) : to;
+        }
+        return new Span(from, to);
+    }
+
     private @Nullable Lane tryBranch(long changeFrom, long outputFrom, Lane stableLane, Brancher brancher) {
         return brancher.tryBranch(
                 snapshots.rollBackTo(changeFrom, stableLane), Math.max(outputFrom, stableLane.getOutputFrontier()));
@@ -251,7 +282,7 @@ final class Reviser {
     }
 
     private boolean mayRepeat(LiveChange change, long now) {
-        return change.isOnTime() && !wasOverloaded(now);
+        return lineageRole.needsContinuousInput() || (change.isOnTime() && !wasOverloaded(now));
     }
 
     private boolean wasOverloaded(long now) {

@@ -77,6 +77,13 @@ final class Revision {
                 .toList();
     }
 
+    List<Change> listUnreadChanges() {
+        return changes.stream()
+                .filter(change -> change.span().from() >= lane.getCursor()
+                        && change.span().from() > from)
+                .toList();
+    }
+
     /** Returns how far the lane may compute now. Until the changes pause, that is only the changed input that is due. */
     long findLimit(long now) {
         return now >= findWaitEndNanos() ? getEnd() : Math.min(changeEnd, timeline.getOverdueFrontier());

@@ -90,6 +90,11 @@ public final class SUnion {
         }
     }
 
+    /** As {@link #recordChange}, for a span that the channel's newest segments continue. However old it is, it counts as live. */
+    public void recordLineageChange(Span span, long originNanos) {
+        recordChange(span, Math.max(originNanos, environment.clock().monotonicNanos() - timeline.getDeadlineNanos()));
+    }
+
     /** Recomputes the frontiers after the events of this turn of the event loop. */
     public void scheduleRefresh() {
         if (!refreshScheduled) {

@@ -14,13 +14,16 @@ import java.util.stream.Stream;
 import org.australis.catalog.metadata.PartitionId;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.batch.RowHash;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Environment;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
 import org.australis.core.time.TimeGrid;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Lineage;
 import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.lane.ChannelLineage;
 import org.australis.dataflow.lane.FragmentInput;
 import org.australis.dataflow.lane.SUnion;
 import org.australis.ingest.PartitionView;
@@ -214,6 +217,21 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     }
 
     @Override
+    public List<ChannelLineage> listLineages(long from, long to) {
+        // Beyond a fence, the input depends on which streams are known.
+        long hash = to > getStableLimit() ? RowHash.mix(~channels.size()) : 0;
+        for (int index = 0; index < channels.size(); index++) {
+            hash += isAbsent(channels.get(index).stream(), from, to) ? RowHash.mix(index + 1) : 0;
+        }
+        return List.of(new ChannelLineage(Lineage.createConstant(hash), false));
+    }
+
+    private static boolean isAbsent(PartitionView.StreamView stream, long from, long to) {
+        return stream.getCommittedFrontier() < to
+                && !stream.isReceived(Math.max(from, stream.getCommittedFrontier()), to);
+    }
+
+    @Override
     public List<MissingInput> read(long from, long to, ObjIntConsumer<Batch> sink) {
         Batch rows = readRows(from, to);
         if (!rows.isEmpty()) {
@@ -291,10 +309,8 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
     }
 
     private List<MissingInput> findMissing(Span span) {
-        List<MissingInput> absent = describeStreams(
-                MissingInput.Cause.ABSENT,
-                stream -> stream.getCommittedFrontier() < span.to()
-                        && !stream.isReceived(Math.max(span.from(), stream.getCommittedFrontier()), span.to()));
+        List<MissingInput> absent =
+                describeStreams(MissingInput.Cause.ABSENT, stream -> isAbsent(stream, span.from(), span.to()));
         // Beyond a fence there may be streams that the consumer does not know, and that another replica reads.
         if (span.to() > getStableLimit()) {
             return Stream.concat(absent.stream(), describeUnknownStreams().stream())

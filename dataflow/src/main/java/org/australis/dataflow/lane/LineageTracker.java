@@ -1,0 +1,128 @@
+package org.australis.dataflow.lane;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.australis.core.batch.RowHash;
+import org.australis.core.time.Timestamps;
+import org.australis.dataflow.feed.Lineage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the {@link Lineage} of a lane's output, and finds the output that would combine two lineages of one channel.
+ * The hash at a time is that of the channels' hashes, plus a hash of each of their changes within the lookback.
+ */
+final class LineageTracker {
+    private record InputChange(long expiry, long hash) {}
+
+    private final long lookback;
+    /** In time order. With an unbounded lookback, no change expires and none is stored. */
+    private final ArrayDeque<InputChange> inputChanges = new ArrayDeque<>();
+
+    private long changeHashSum;
+    private long inputHash;
+    /** The channels of the last step. It is empty after a step over complete input, and null before the first step from empty state. */
+    private @Nullable List<ChannelLineage> previousChannels;
+
+    private long mixedEnd = Timestamps.BEGINNING;
+
+    /** Creates a tracker for a lane with empty state. */
+    LineageTracker(long lookback) {
+        this.lookback = lookback;
+    }
+
+    LineageTracker createCopy() {
+        LineageTracker copy = new LineageTracker(lookback);
+        copy.inputChanges.addAll(inputChanges);
+        copy.changeHashSum = changeHashSum;
+        copy.inputHash = inputHash;
+        copy.previousChannels = previousChannels;
+        copy.mixedEnd = mixedEnd;
+        return copy;
+    }
+
+    /** Records that the lane's state is that of complete input. */
+    void recordCompleteState() {
+        inputChanges.clear();
+        changeHashSum = 0;
+        inputHash = 0;
+        previousChannels = List.of();
+        mixedEnd = Timestamps.BEGINNING;
+    }
+
+    /** Returns the end of the output that depends on two lineages of one channel. */
+    long getMixedEnd() {
+        return mixedEnd;
+    }
+
+    /** Records that a step reads {@code channels} from {@code from} on. Within a step, each channel has one lineage. */
+    void beginStep(List<ChannelLineage> channels, long from) {
+        if (previousChannels == null) {
+            inputHash = hashChannels(channels, Timestamps.subtract(from, 1));
+        }
+        for (int index = 0; previousChannels != null && index < channels.size(); index++) {
+            Lineage previous = previousChannels.isEmpty()
+                    ? Lineage.COMPLETE
+                    : previousChannels.get(index).lineage();
+            if (channels.get(index).mustBeContinuous()
+                    && !previous.isContinuedBy(channels.get(index).lineage(), from)) {
+                // Without a lookback, one absent instant shows the discontinuity to the next stage.
+                mixedEnd = Timestamps.add(from, Math.max(1, lookback));
+            }
+        }
+        previousChannels = channels;
+    }
+
+    /** Records that the step has ended at {@code to}, and returns the lineage of its output. */
+    Lineage finishStep(long from, long to) {
+        List<ChannelLineage> channels = Objects.requireNonNull(previousChannels);
+        long initialHash = inputHash + changeHashSum;
+        List<Lineage.Change> changes = new ArrayList<>();
+        for (long time = from; time < to; time = findNextChange(channels, time)) {
+            long newInputHash = hashChannels(channels, time);
+            changeHashSum = computeChangeHashSum(time, newInputHash);
+            if (!inputChanges.isEmpty() && inputChanges.getFirst().expiry() == time) {
+                inputChanges.removeFirst();
+            }
+            if (newInputHash != inputHash && lookback > 0 && lookback != Timestamps.END) {
+                inputChanges.addLast(new InputChange(Timestamps.add(time, lookback), hashPair(time, inputHash)));
+            }
+            inputHash = newInputHash;
+            changes.add(new Lineage.Change(time, inputHash + changeHashSum));
+        }
+        long nextInputHash = hashChannels(channels, to);
+        changes.add(new Lineage.Change(to, nextInputHash + computeChangeHashSum(to, nextInputHash)));
+        return Lineage.createFromChanges(initialHash, changes);
+    }
+
+    private long computeChangeHashSum(long time, long newInputHash) {
+        InputChange oldest = inputChanges.peekFirst();
+        return changeHashSum
+                - (oldest != null && oldest.expiry() == time ? oldest.hash() : 0)
+                + (newInputHash != inputHash && lookback > 0 ? hashPair(time, inputHash) : 0);
+    }
+
+    private long findNextChange(List<ChannelLineage> channels, long time) {
+        long next = inputChanges.isEmpty()
+                ? Timestamps.END
+                : inputChanges.getFirst().expiry();
+        for (ChannelLineage channel : channels) {
+            next = Math.min(next, channel.lineage().findNextChange(time));
+        }
+        return next;
+    }
+
+    private static long hashChannels(List<ChannelLineage> channels, long time) {
+        long sum = 0;
+        for (int index = 0; index < channels.size(); index++) {
+            long hash = channels.get(index).lineage().getHash(time);
+            sum += hash == 0 ? 0 : hashPair(index + 1, hash);
+        }
+        return sum;
+    }
+
+    private static long hashPair(long first, long second) {
+        return RowHash.mix(RowHash.mix(first) + second);
+    }
+}
