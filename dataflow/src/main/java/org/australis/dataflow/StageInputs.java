@@ -324,7 +324,13 @@ final class StageInputs implements FragmentInput {
         boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
         boolean mustBeContinuous =
                 LineageRole.findRole(query.getEntry().plan(), producer).needsContinuousOutput();
-        UnionUpdater listener = new UnionUpdater(union, !hasVersions, mustBeContinuous, failureListener);
+        UnionUpdater listener = new UnionUpdater(
+                union,
+                !hasVersions,
+                mustBeContinuous,
+                LineageRole.findRole(query.getEntry().plan(), new QueryPlan.StageInput(false, id.stage()))
+                        .resultLookback(),
+                failureListener);
         List<InputChannel> added = producer.scan()
                 ? factory.createScanChannels(port, producer.index(), id.partition(), listener)
                 : factory.createStageChannels(port, producer.index(), id.partition(), listener);

@@ -10,13 +10,17 @@ import org.australis.dataflow.lane.SUnion;
 
 /** Reports the changes of one input feed to its stage's union. */
 record UnionUpdater(
-        SUnion union, boolean startsDeadlines, boolean mustBeContinuous, Consumer<RuntimeException> failureListener)
+        SUnion union,
+        boolean startsDeadlines,
+        boolean mustBeContinuous,
+        long resultLookback,
+        Consumer<RuntimeException> failureListener)
         implements FeedReceiver.Listener {
     @Override
     public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
         for (Span span : changedSpans) {
             if (mustBeContinuous && !segment.isStable()) {
-                union.recordLineageChange(span, originNanos);
+                union.recordLineageChange(span, originNanos, resultLookback);
             } else {
                 union.recordChange(span, originNanos);
             }
@@ -26,7 +30,7 @@ record UnionUpdater(
 
     @Override
     public void onReplicaChange(List<Span> changedSpans) {
-        changedSpans.forEach(span -> union.recordLineageChange(span, OriginTimeline.NO_ORIGIN));
+        changedSpans.forEach(span -> union.recordLineageChange(span, OriginTimeline.NO_ORIGIN, resultLookback));
         union.scheduleRefresh();
     }
 

@@ -179,6 +179,13 @@ public final class SimulatedProcess {
         }
     }
 
+    /** Makes every step of this run take a random time of up to {@code nanos} on a worker. 0 restores the normal speed. */
+    public void setMaxStepNanos(long nanos) {
+        if (run != null) {
+            run.scheduler().setMaxStepNanos(nanos);
+        }
+    }
+
     public boolean isBackgroundDelayed() {
         return workerSlowdown > 1 || (run != null && run.scheduler().getBackgroundDelayNanos() > 0);
     }

@@ -32,6 +32,7 @@ final class SimulatedScheduler implements Scheduler {
     private long nextBackgroundSequence;
     private long backgroundStartTime;
     private int workerSlowdown = 1;
+    private long maxStepNanos;
     private long pauseTime = Long.MAX_VALUE;
     private boolean paused;
     private boolean stopped;
@@ -118,7 +119,9 @@ final class SimulatedScheduler implements Scheduler {
     /** The clock stands still in a step, so the estimate means little. Without costs, a random share goes to a worker. */
     @Override
     public boolean canRunOnLoop(long estimatedNanos) {
-        return meteredLoop != null ? meteredLoop.canRunStep() : random.nextInt(WORKER_STEP_PERIOD) != 0;
+        return meteredLoop != null
+                ? meteredLoop.canRunStep()
+                : maxStepNanos == 0 && random.nextInt(WORKER_STEP_PERIOD) != 0;
     }
 
     @Override
@@ -126,7 +129,7 @@ final class SimulatedScheduler implements Scheduler {
         MeteredLoop loop = meteredLoop;
         return loop != null
                 ? offload(work, completion -> loop.runWaitingStep(isBackground, completion))
-                : offload(work, MAX_WORKER_NANOS);
+                : offload(work, Math.max(MAX_WORKER_NANOS, maxStepNanos));
     }
 
     private <T> CompletableFuture<T> offload(Supplier<T> work, long maxNanos) {
@@ -207,6 +210,10 @@ final class SimulatedScheduler implements Scheduler {
         } else {
             event.run();
         }
+    }
+
+    void setMaxStepNanos(long nanos) {
+        maxStepNanos = nanos;
     }
 
     void setWorkerSlowdown(int factor) {

@@ -11,7 +11,6 @@ import org.australis.core.wire.WireWriter;
 import org.australis.dataflow.feed.Lineage;
 import org.australis.engine.Pipeline;
 import org.australis.engine.PortBatch;
-import org.australis.engine.plan.LineageRole;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
@@ -211,17 +210,13 @@ public final class Lane {
         long to = rowLimit > stableFrontier || !absences.isEmpty()
                 ? input.findAbsenceChange(cursor, absences.findExpiry(cursor, rowLimit))
                 : rowLimit;
-        if (to <= stableFrontier || !tracksLineage()) {
+        if (to <= stableFrontier || !program.lineageRole().tracksLineage()) {
             lineages.recordCompleteState();
         } else {
             lineages.beginStep(input.listLineages(cursor, to), cursor);
             to = cursor < getMixedEnd() ? Math.min(to, getMixedEnd()) : to;
         }
         return new Step(input, to, to <= stableFrontier);
-    }
-
-    private boolean tracksLineage() {
-        return !program.lineageRole().equals(LineageRole.NONE);
     }
 
     /** Input that has been read. {@link #computeOutput} may run on another thread, and {@link #advanceLane} follows on the loop. */
@@ -291,7 +286,9 @@ public final class Lane {
             }
             boundary = chunk.boundary();
             List<MissingInput> current = trackMissing(missing, from, boundary, isCommitted);
-            Lineage lineage = isCommitted || !tracksLineage() ? Lineage.COMPLETE : lineages.finishStep(from, boundary);
+            Lineage lineage = isCommitted || !program.lineageRole().tracksLineage()
+                    ? Lineage.COMPLETE
+                    : lineages.finishStep(from, boundary);
             Batch rows = chunk.rows();
             if (from < getMixedEnd()) {
                 rows = Batch.EMPTY;

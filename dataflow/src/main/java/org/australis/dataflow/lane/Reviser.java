@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * </table>
  *
  * <p>Invariant: without such a fault, output is revised a second time only for input that has met its deadline, and never in an overload.
- * A stage that needs one lineage of its input is exempt, since it has no output while it has read only part of a revision.
+ * The exception is a change that {@link #affectsLiveResult}.
  */
 final class Reviser {
     /** After a live revision, the next waits this many times as long as it took. */
@@ -174,7 +174,7 @@ final class Reviser {
         for (LiveChange live : changes) {
             Span span = live.change().span();
             long originNanos = live.change().originNanos();
-            if ((originNanos <= findExpiredOrigin(now) && !lineageRole.needsContinuousInput())
+            if ((originNanos <= findExpiredOrigin(now) && !affectsLiveResult(span))
                     || span.to() <= settledEnd
                     || (!mayRepeat(live, now) && Timestamps.add(span.to(), lookback) <= revisedEnd)) {
                 backlogChanges.add(span.from(), span.to());
@@ -282,7 +282,13 @@ final class Reviser {
     }
 
     private boolean mayRepeat(LiveChange change, long now) {
-        return lineageRole.needsContinuousInput() || (change.isOnTime() && !wasOverloaded(now));
+        return affectsLiveResult(change.change().span()) || (change.isOnTime() && !wasOverloaded(now));
+    }
+
+    /** Returns whether the query's newest rows would mix lineages, and so be withheld, unless {@code span} is revised. */
+    private boolean affectsLiveResult(Span span) {
+        return lineageRole.needsContinuousInput()
+                && Timestamps.add(span.to(), lineageRole.resultLookback()) >= timeline.getLiveFrontier();
     }
 
     private boolean wasOverloaded(long now) {

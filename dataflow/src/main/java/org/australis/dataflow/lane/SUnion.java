@@ -90,9 +90,14 @@ public final class SUnion {
         }
     }
 
-    /** As {@link #recordChange}, for a span that the channel's newest segments continue. However old it is, it counts as live. */
-    public void recordLineageChange(Span span, long originNanos) {
-        recordChange(span, Math.max(originNanos, environment.clock().monotonicNanos() - timeline.getDeadlineNanos()));
+    /** As {@link #recordChange}, but a span within {@code resultLookback} of the newest input counts as live, however old it is. */
+    public void recordLineageChange(Span span, long originNanos, long resultLookback) {
+        boolean affectsLiveResult = Timestamps.add(span.to(), resultLookback) >= timeline.getLiveFrontier();
+        recordChange(
+                span,
+                affectsLiveResult
+                        ? Math.max(originNanos, environment.clock().monotonicNanos() - timeline.getDeadlineNanos())
+                        : originNanos);
     }
 
     /** Recomputes the frontiers after the events of this turn of the event loop. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.australis.core.time.Timestamps;
 
 /**
  * What one step of a query does so that no stage combines two versions of one table row. Overlapping windows, frames and joins
@@ -13,9 +14,11 @@ import java.util.stream.Stream;
  * @param tagsOutput whether the step's tentative segments carry their lineage
  * @param needsContinuousOutput whether the consumer checks that the step's segments have one lineage
  * @param needsContinuousInput whether the step checks that of some producer
+ * @param resultLookback how far back the step's input can affect the query's result, or {@code Timestamps.END}
  */
-public record LineageRole(boolean tagsOutput, boolean needsContinuousOutput, boolean needsContinuousInput) {
-    public static final LineageRole NONE = new LineageRole(false, false, false);
+public record LineageRole(
+        boolean tagsOutput, boolean needsContinuousOutput, boolean needsContinuousInput, long resultLookback) {
+    public static final LineageRole NONE = new LineageRole(false, false, false, 0);
 
     public static LineageRole findRole(QueryPlan plan, QueryPlan.StageInput step) {
         return Monotonicity.isMonotonic(plan)
@@ -23,7 +26,14 @@ public record LineageRole(boolean tagsOutput, boolean needsContinuousOutput, boo
                 : new LineageRole(
                         streamPathToResult(plan, step).anyMatch(later -> needsContinuousOutput(plan, later)),
                         needsContinuousOutput(plan, step),
-                        listProducers(plan, step).stream().anyMatch(producer -> needsContinuousOutput(plan, producer)));
+                        listProducers(plan, step).stream().anyMatch(producer -> needsContinuousOutput(plan, producer)),
+                        streamPathToResult(plan, step)
+                                .mapToLong(later -> getStep(plan, later).lookback())
+                                .reduce(0, Timestamps::add));
+    }
+
+    public boolean tracksLineage() {
+        return tagsOutput || needsContinuousInput;
     }
 
     private static boolean needsContinuousOutput(QueryPlan plan, QueryPlan.StageInput step) {
