@@ -59,6 +59,7 @@ public final class HttpServer implements AutoCloseable {
                 .group(server.group)
                 .channel(NettyTransports.getServerSocketChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel channel) {

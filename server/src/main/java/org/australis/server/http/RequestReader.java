@@ -1,9 +1,12 @@
 package org.australis.server.http;
 
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -52,6 +55,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
     private Principal principal = Principal.ANONYMOUS;
     private boolean refused;
+    private boolean isInputClosed;
 
     RequestReader(
             RequestAuthorizer authorizer,
@@ -99,6 +103,26 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
         if (event instanceof IdleStateEvent && !isServing) {
             context.close();
         }
+        if (event instanceof ChannelInputShutdownEvent) {
+            isInputClosed = true;
+            closeAfterLastResponse(context.channel());
+        }
+    }
+
+    /** Closes a half-closed connection unless a request is being served. A refusal may still be in the write buffer. */
+    private void closeAfterLastResponse(Channel channel) {
+        if (isInputClosed && channel.config().isAutoRead()) {
+            channel.pipeline()
+                    .firstContext()
+                    .writeAndFlush(Unpooled.EMPTY_BUFFER)
+                    .addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    private void resumeReading(Channel channel) {
+        // This dispatches the next pipelined request, if any, which turns reading off again.
+        channel.config().setAutoRead(true);
+        closeAfterLastResponse(channel);
     }
 
     @Override
@@ -166,7 +190,7 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
                 isReusable = exchange.serve(handler);
             } finally {
                 bodyBudget.release(bodyBytes);
-                channel.eventLoop().execute(isReusable ? () -> channel.config().setAutoRead(true) : channel::close);
+                channel.eventLoop().execute(isReusable ? () -> resumeReading(channel) : channel::close);
             }
         });
     }

@@ -87,6 +87,31 @@ class HttpServerTest {
                         "200 OK", "one", "409 Conflict", "different rows", "500 Internal", "200 OK", "two");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"", "POST /echo HTTP/1.1\r\nContent-Length: 9\r\n" + AUTHORIZATION + "\r\ncut"})
+    void answersCompleteRequestsAfterAHalfClose(String truncatedRequest) throws Exception {
+        try (Socket socket = send("GET /wait HTTP/1.1\r\n" + AUTHORIZATION + "\r\n"
+                + "POST /echo HTTP/1.1\r\nContent-Length: 3\r\n" + AUTHORIZATION + "\r\ntwo" + truncatedRequest)) {
+            socket.shutdownOutput();
+            startedRequests.acquire();
+            // The server has one thread, so it has seen the FIN when this returns.
+            exchange("GET /echo HTTP/1.1\r\n" + LAST_HEADERS);
+            release.complete(null);
+
+            assertThat(readAll(socket))
+                    .containsSubsequence("200 OK", "true", "200 OK")
+                    .endsWith("two");
+        }
+    }
+
+    @Test
+    void refusesARequestAfterAHalfClose() throws IOException {
+        try (Socket socket = send("GET /echo HTTP/1.1\r\n\r\n")) {
+            socket.shutdownOutput();
+            assertThat(readAll(socket)).startsWith("HTTP/1.1 401");
+        }
+    }
+
     @Test
     void removalOfTheNodeClosesAuthorizedConnections() throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
