@@ -22,7 +22,7 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
     static final String NAME = "all";
     static final int MAX_TOKEN_COUNT = 1000;
     static final int MAX_SITE_COUNT = 256;
-    private static final int MAX_SITE_LENGTH = 128;
+    private static final int MAX_SITE_LENGTH = 256;
     private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}");
     private static final Pattern TOKEN_HASH = Pattern.compile("[0-9a-f]{64}");
 

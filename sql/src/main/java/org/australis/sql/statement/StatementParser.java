@@ -20,7 +20,7 @@ import org.australis.sql.syntax.TokenCursor;
 public final class StatementParser {
     private static final Pattern OBJECT_NAME = Pattern.compile("[a-z_][a-z0-9_-]{0,127}");
     private static final int MAX_STATEMENT_COUNT = 50_000;
-    private static final int MAX_STREAM_NAME_LENGTH = 128;
+    private static final int MAX_STREAM_NAME_LENGTH = 256;
     private static final int MAX_REPLICA_COUNT = 64;
     private static final int MAX_PARALLELISM = 256;
     private static final int DEFAULT_REPLICA_COUNT = 2;
