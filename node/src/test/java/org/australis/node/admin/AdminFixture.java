@@ -2,13 +2,18 @@ package org.australis.node.admin;
 
 import static org.australis.catalog.RingCluster.SECOND;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.australis.catalog.RingCluster;
 import org.australis.client.admin.AdminClient;
 import org.australis.node.ClusterNode;
 import org.australis.protocol.admin.AdminMethods.StatementResult;
 import org.australis.testkit.SimulatedWorld;
+import org.australis.transport.Endpoint;
+import org.australis.transport.Endpoints;
 
 /** Whole nodes on a ring, and a client in the last region. */
 final class AdminFixture {
@@ -19,17 +24,32 @@ final class AdminFixture {
     final RingCluster ring;
     final SimulatedWorld world;
     final AdminClient client;
+    private final Map<String, ClusterNode> nodes = new HashMap<>();
     private int clientCount;
 
     AdminFixture(int regionCount, int nodesPerRegion) {
         ring = new RingCluster(1, regionCount, nodesPerRegion);
         world = ring.world;
-        ring.startNodes(endpoint -> new ClusterNode(endpoint).start());
+        ring.startNodes(endpoint -> {
+            ClusterNode node = new ClusterNode(endpoint);
+            node.start();
+            nodes.put(endpoint.name(), node);
+        });
         client = startClient(ring.config.listRegions().getLast());
     }
 
     AdminClient startClient(String region) {
         return new AdminClient(ring.startClient("client-" + clientCount++, region));
+    }
+
+    Endpoint startClientWithToken(String region, String token) {
+        String name = "client-" + clientCount++;
+        return Endpoints.createClient(
+                name, region, ring.config, world.addProcess(name, region).start(), token);
+    }
+
+    ClusterNode getNode(String name) {
+        return Objects.requireNonNull(nodes.get(name));
     }
 
     <T> T await(CompletableFuture<T> future) {
