@@ -20,6 +20,7 @@ final class CatalogCopy {
     private static final long MIN_COMPACTION_BYTES = 1 << 20;
 
     private final CompactingLog log;
+    private final Runnable receiptListener;
     private final Runnable changeListener;
     private CatalogState receivedState = CatalogState.EMPTY;
     private CatalogState visibleState;
@@ -27,8 +28,9 @@ final class CatalogCopy {
     private boolean compactionRequired;
     private String divergence = "";
 
-    CatalogCopy(Storage storage, Runnable changeListener) {
+    CatalogCopy(Storage storage, Runnable receiptListener, Runnable changeListener) {
         this.log = new CompactingLog(storage, "catalog/copy", FORMAT);
+        this.receiptListener = receiptListener;
         this.changeListener = changeListener;
         for (byte[] record : log.recover()) {
             WireReader reader = new WireReader(record);
@@ -106,6 +108,7 @@ final class CatalogCopy {
             visibleState = nextState;
             changeListener.run();
         });
+        receiptListener.run();
     }
 
     private byte[] encodeRecord(CatalogDelta delta) {

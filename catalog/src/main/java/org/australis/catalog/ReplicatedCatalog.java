@@ -43,11 +43,17 @@ public final class ReplicatedCatalog implements Catalog {
 
     private record VersionWaiter(long version, CompletableFuture<CatalogState> future) {}
 
+    private interface VersionBarrier {
+        CompletableFuture<CatalogState> awaitVersion(VersionResponse response, long timeoutNanos);
+    }
+
     private final Endpoint endpoint;
     private final long openTime;
     private final CatalogCopy copy;
     private final List<Consumer<CatalogSnapshot>> listeners = new ArrayList<>();
     private final List<VersionWaiter> versionWaiters = new ArrayList<>();
+    private final List<Consumer<CatalogSnapshot>> receiptListeners = new ArrayList<>();
+    private final List<VersionWaiter> receiptWaiters = new ArrayList<>();
     private final WatchSelector watches;
     private final CatalogPublisher publisher;
     private List<String> voters = List.of();
@@ -57,7 +63,7 @@ public final class ReplicatedCatalog implements Catalog {
     public ReplicatedCatalog(Endpoint endpoint) {
         this.endpoint = endpoint;
         openTime = getWallTime();
-        this.copy = new CatalogCopy(endpoint.storage(), this::notifyListeners);
+        this.copy = new CatalogCopy(endpoint.storage(), this::notifyReceiptListeners, this::notifyListeners);
         this.publisher = new CatalogPublisher(copy::getCatalogId);
         this.watches = new WatchSelector(endpoint.messenger(), copy, this::publishCopy);
     }
@@ -95,6 +101,16 @@ public final class ReplicatedCatalog implements Catalog {
         listeners.add(listener);
     }
 
+    /** Returns the latest committed state that this node has received, which may not be on its disk yet. */
+    public CatalogState getReceivedState() {
+        return copy.getReceivedState();
+    }
+
+    /** Calls {@code listener} after each change of {@link #getReceivedState}. */
+    public void addReceiptListener(Consumer<CatalogSnapshot> listener) {
+        receiptListeners.add(listener);
+    }
+
     /** Returns the identifier of the catalog that the node's copy belongs to, or 0 if the copy is empty. */
     public long getCatalogId() {
         return copy.getCatalogId();
@@ -112,6 +128,15 @@ public final class ReplicatedCatalog implements Catalog {
 
     @Override
     public CompletableFuture<Boolean> submit(Transaction transaction) {
+        return submitTransaction(transaction, this::awaitVersion);
+    }
+
+    /** Like {@link #submit}, but also completes while this node's fsyncs hang. {@link #getSnapshot} then lacks the change. */
+    public CompletableFuture<Boolean> commitTransaction(Transaction transaction) {
+        return submitTransaction(transaction, this::awaitReceivedVersion);
+    }
+
+    private CompletableFuture<Boolean> submitTransaction(Transaction transaction, VersionBarrier barrier) {
         WireWriter writer = new WireWriter();
         transaction.write(writer);
         if (writer.size() > Transaction.MAX_BYTES) {
@@ -137,8 +162,8 @@ public final class ReplicatedCatalog implements Catalog {
         }
         long updateTimeoutNanos = CHANGE_TIMEOUT_NANOS + HEDGE_NANOS_PER_BYTE * writer.size();
         return Futures.prefixError(responses.getLast(), "the catalog did not confirm the change")
-                .thenCompose(response ->
-                        awaitVersion(response.current(), updateTimeoutNanos).thenApply(_ -> response.applied()));
+                .thenCompose(response -> barrier.awaitVersion(response.current(), updateTimeoutNanos)
+                        .thenApply(_ -> response.applied()));
     }
 
     /**
@@ -146,29 +171,44 @@ public final class ReplicatedCatalog implements Catalog {
      * UNAVAILABLE if the leader does not answer within the timeout.
      */
     public CompletableFuture<CatalogState> synchronize(long timeoutNanos) {
+        return readLeaderState(timeoutNanos, this::awaitVersion);
+    }
+
+    /** Like {@link #synchronize}, but also completes while this node's fsyncs hang, with a state ahead of {@link #getSnapshot}. */
+    public CompletableFuture<CatalogState> readCommittedState(long timeoutNanos) {
+        return readLeaderState(timeoutNanos, this::awaitReceivedVersion);
+    }
+
+    private CompletableFuture<CatalogState> readLeaderState(long timeoutNanos, VersionBarrier barrier) {
         long startNanos = endpoint.monotonicNanos();
+        return fetchLeaderVersion(timeoutNanos)
+                .thenCompose(response -> barrier.awaitVersion(response, timeoutNanos)
+                        .thenApply(snapshot -> {
+                            if (getSnapshot().getVersion() >= response.version()) {
+                                synchronizedNanos = Math.max(synchronizedNanos, startNanos);
+                            }
+                            return snapshot;
+                        }));
+    }
+
+    private CompletableFuture<VersionResponse> fetchLeaderVersion(long timeoutNanos) {
         Set<String> targets = new LinkedHashSet<>(watches.listSourcesWithLeader());
         targets.retainAll(voters);
         targets.addAll(watches.listLeaders());
         targets.addAll(voters);
         return Futures.prefixError(
-                        HedgedCall.start(
-                                endpoint.scheduler(),
-                                List.copyOf(targets),
-                                400 * Timestamps.MILLISECOND,
-                                timeoutNanos,
-                                voter -> endpoint.rpc()
-                                        .call(
-                                                voter,
-                                                CatalogProtocol.GET_LEADER_VERSION,
-                                                new VersionRequest(false),
-                                                timeoutNanos)),
-                        "the catalog has no reachable leader")
-                .thenCompose(response -> awaitVersion(response, timeoutNanos))
-                .thenApply(snapshot -> {
-                    synchronizedNanos = Math.max(synchronizedNanos, startNanos);
-                    return snapshot;
-                });
+                HedgedCall.start(
+                        endpoint.scheduler(),
+                        List.copyOf(targets),
+                        400 * Timestamps.MILLISECOND,
+                        timeoutNanos,
+                        voter -> endpoint.rpc()
+                                .call(
+                                        voter,
+                                        CatalogProtocol.GET_LEADER_VERSION,
+                                        new VersionRequest(false),
+                                        timeoutNanos)),
+                "the catalog has no reachable leader");
     }
 
     /** Returns whether the copy is known to include every transaction acknowledged before a monotonic time. */
@@ -226,18 +266,30 @@ public final class ReplicatedCatalog implements Catalog {
                 AustralisException.Code.UNAVAILABLE, "on node " + endpoint.name() + ", " + getDivergence()));
     }
 
+    /** Waits a bounded time for the disk too, so that on a healthy node the listeners have seen the version. */
+    private CompletableFuture<CatalogState> awaitReceivedVersion(VersionResponse response, long timeoutNanos) {
+        return awaitState(response, timeoutNanos, this::getReceivedState, receiptWaiters)
+                .thenCompose(received -> awaitVersion(response, OPTIONAL_SYNCHRONIZE_TIMEOUT_NANOS)
+                        .exceptionally(_ -> received));
+    }
+
     private CompletableFuture<CatalogState> awaitVersion(VersionResponse response, long timeoutNanos) {
+        return awaitState(response, timeoutNanos, this::getSnapshot, versionWaiters);
+    }
+
+    private CompletableFuture<CatalogState> awaitState(
+            VersionResponse response, long timeoutNanos, Supplier<CatalogState> state, List<VersionWaiter> waiters) {
         copy.applyUpdate(response.voter(), CatalogProtocol.Update.read(new WireReader(response.update())));
         if (!getDivergence().isEmpty()) {
             return createDivergenceError();
         }
         long version = response.version();
-        if (getSnapshot().getVersion() >= version) {
-            return CompletableFuture.completedFuture(getSnapshot());
+        if (state.get().getVersion() >= version) {
+            return CompletableFuture.completedFuture(state.get());
         }
         CompletableFuture<CatalogState> future = new CompletableFuture<>();
-        versionWaiters.removeIf(waiter -> waiter.future().isDone());
-        versionWaiters.add(new VersionWaiter(version, future));
+        waiters.removeIf(waiter -> waiter.future().isDone());
+        waiters.add(new VersionWaiter(version, future));
         return Futures.setTimeout(
                 future,
                 endpoint.scheduler(),
@@ -266,12 +318,21 @@ public final class ReplicatedCatalog implements Catalog {
                 LOG.error("a listener failed at catalog version {}", snapshot.getVersion(), exception);
             }
         }
-        for (VersionWaiter waiter : List.copyOf(versionWaiters)) {
+        completeWaiters(versionWaiters, snapshot);
+    }
+
+    private void notifyReceiptListeners() {
+        receiptListeners.forEach(listener -> listener.accept(getReceivedState()));
+        completeWaiters(receiptWaiters, getReceivedState());
+    }
+
+    private static void completeWaiters(List<VersionWaiter> waiters, CatalogState snapshot) {
+        for (VersionWaiter waiter : List.copyOf(waiters)) {
             if (waiter.version() <= snapshot.getVersion()) {
                 waiter.future().complete(snapshot);
             }
         }
-        versionWaiters.removeIf(waiter -> waiter.future().isDone());
+        waiters.removeIf(waiter -> waiter.future().isDone());
     }
 
     private void checkWatches(List<String> votersByDistance) {

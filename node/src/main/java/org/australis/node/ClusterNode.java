@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.australis.catalog.Catalog;
+import org.australis.catalog.CommittedCatalog;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.operations.NodeService;
 import org.australis.catalog.operations.ReplicaReport;
@@ -72,7 +73,7 @@ public final class ClusterNode {
         catalog.start(this::listVotersByDistance);
         ingest.start();
         fragments.start();
-        StreamAdministration streams = new StreamAdministration(endpoint, catalog, topology);
+        StreamAdministration streams = new StreamAdministration(endpoint, new CommittedCatalog(catalog), topology);
 
         StatusService status = new StatusService(
                 endpoint,

@@ -102,20 +102,21 @@ public final class NodeService {
                 return delay.thenCompose(this::fetchReports)
                         .thenApply(laterReports ->
                                 new NodeMethods.StopCheck(new StopChecker(nodes, earlierReports, laterReports)
-                                        .listReasons(config, catalog.getSnapshot())));
+                                        .listReasons(config, catalog.getReceivedState())));
             });
         });
     }
 
     /** Any failure is UNAVAILABLE, so that a client leaves a node that is cut off or whose credentials are revoked. */
     private CompletableFuture<CatalogState> synchronizeCatalog() {
-        return catalog.synchronize(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS).exceptionally(error -> {
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE,
-                    "cannot read the current catalog: "
-                            + Futures.unwrapError(error).getMessage(),
-                    error);
-        });
+        return catalog.readCommittedState(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS)
+                .exceptionally(error -> {
+                    throw new AustralisException(
+                            AustralisException.Code.UNAVAILABLE,
+                            "cannot read the current catalog: "
+                                    + Futures.unwrapError(error).getMessage(),
+                            error);
+                });
     }
 
     /** Omits the nodes that do not answer. */
@@ -154,10 +155,10 @@ public final class NodeService {
                     } else {
                         transaction.put(NodeEntry.KIND, node.name(), new NodeEntry(node.name(), state));
                     }
-                    return catalog.submit(transaction);
+                    return catalog.commitTransaction(transaction);
                 })
                 .thenCompose(applied -> applied
-                        ? CompletableFuture.completedFuture(describeNode(catalog.getSnapshot(), node))
+                        ? CompletableFuture.completedFuture(describeNode(catalog.getReceivedState(), node))
                         : setState(node, state, abandonsFragments));
     }
 

@@ -48,16 +48,16 @@ public final class TokenService {
 
     /** Returns a catalog version that includes the change. It retries only after another change has succeeded. */
     private CompletableFuture<Long> changeTokens(UnaryOperator<TokensEntry> change) {
-        return catalog.synchronize(SYNCHRONIZE_TIMEOUT_NANOS)
+        return catalog.readCommittedState(SYNCHRONIZE_TIMEOUT_NANOS)
                 .thenCompose(snapshot -> {
                     Transaction transaction = Transaction.create();
                     transaction.requireUnchanged(snapshot, TokensEntry.KIND, TokensEntry.NAME);
                     transaction.put(TokensEntry.KIND, TokensEntry.NAME, change.apply(readEntry(snapshot)));
-                    return catalog.submit(transaction);
+                    return catalog.commitTransaction(transaction);
                 })
                 .thenCompose(applied -> applied
                         ? CompletableFuture.completedFuture(
-                                catalog.getSnapshot().getVersion())
+                                catalog.getReceivedState().getVersion())
                         : changeTokens(change));
     }
 }

@@ -18,19 +18,20 @@ final class CatalogLookup {
         if (catalog.getSnapshot().getEntryVersion(kind, name) != 0) {
             return catalog.trySynchronize().thenApply(snapshot -> requireEntry(snapshot, kind, name));
         }
-        return catalog.synchronize(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS).handle((snapshot, error) -> {
-            CatalogState copy = catalog.getSnapshot();
-            if (error == null || copy.getEntryVersion(kind, name) != 0) {
-                return requireEntry(copy, kind, name);
-            }
-            if (copy.getVersion() == 0) {
-                throw Futures.unwrapError(error);
-            }
-            throw new AustralisException(
-                    AustralisException.Code.UNAVAILABLE,
-                    kind.createNotFoundError(name).getMessage()
-                            + " in this node's copy of the catalog, which may be stale because no catalog leader is reachable");
-        });
+        return catalog.readCommittedState(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS)
+                .handle((snapshot, error) -> {
+                    CatalogState copy = error == null ? snapshot : catalog.getSnapshot();
+                    if (error == null || copy.getEntryVersion(kind, name) != 0) {
+                        return requireEntry(copy, kind, name);
+                    }
+                    if (copy.getVersion() == 0) {
+                        throw Futures.unwrapError(error);
+                    }
+                    throw new AustralisException(
+                            AustralisException.Code.UNAVAILABLE,
+                            kind.createNotFoundError(name).getMessage()
+                                    + " in this node's copy of the catalog, which may be stale because no catalog leader is reachable");
+                });
     }
 
     private static CatalogState requireEntry(CatalogState snapshot, CatalogKind<?> kind, String name) {

@@ -25,7 +25,7 @@ final class DraftCommitter {
         // Without a leader, a draft fails after one timeout, however many are queued before it.
         CompletableFuture<?> admission = lastCommit.isDone()
                 ? CompletableFuture.completedFuture(true)
-                : catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS);
+                : catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS);
         CompletableFuture<Boolean> predecessor = lastCommit.handleAsync((result, error) -> true, scheduler::execute);
         CompletableFuture<T> commit =
                 admission.thenCompose(_ -> predecessor).thenCompose(_ -> attemptCommit(editor, 1));
@@ -39,15 +39,16 @@ final class DraftCommitter {
                     AustralisException.Code.UNAVAILABLE,
                     "concurrent catalog changes came first in " + MAX_ATTEMPT_COUNT + " attempts; nothing was changed");
         }
-        return catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS).thenCompose(state -> {
-            CatalogDraft draft = new CatalogDraft(state, catalog.getOpenTime(), catalog.getWallTime());
-            return editor.apply(draft)
-                    .thenCompose(result -> draft.isEmpty()
-                            ? CompletableFuture.completedFuture(result)
-                            : catalog.submit(draft.createTransaction())
-                                    .thenCompose(applied -> applied
-                                            ? CompletableFuture.completedFuture(result)
-                                            : attemptCommit(editor, attempt + 1)));
-        });
+        return catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                .thenCompose(state -> {
+                    CatalogDraft draft = new CatalogDraft(state, catalog.getOpenTime(), catalog.getWallTime());
+                    return editor.apply(draft)
+                            .thenCompose(result -> draft.isEmpty()
+                                    ? CompletableFuture.completedFuture(result)
+                                    : catalog.commitTransaction(draft.createTransaction())
+                                            .thenCompose(applied -> applied
+                                                    ? CompletableFuture.completedFuture(result)
+                                                    : attemptCommit(editor, attempt + 1)));
+                });
     }
 }

@@ -74,10 +74,11 @@ final class ScriptRunner {
 
     private CompletableFuture<SqlResponse> runStatements(List<Statement> statements, ScriptGuard guard) {
         CompletableFuture<?> baseline = statements.stream().anyMatch(ScriptGuard::changesExistingEntry)
-                ? catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS).thenAccept(snapshot -> {
-                    guard.requireRecentArrival();
-                    guard.recordTargets(statements, snapshot);
-                })
+                ? catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                        .thenAccept(snapshot -> {
+                            guard.requireRecentArrival();
+                            guard.recordTargets(statements, snapshot);
+                        })
                 : CompletableFuture.completedFuture(true);
         return baseline.thenCompose(_ -> {
             CompletableFuture<SqlResponse> response = new CompletableFuture<>();
@@ -132,7 +133,7 @@ final class ScriptRunner {
     private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group, ScriptGuard guard) {
         return switch (group.getFirst()) {
             case Statement.CreateStream _ ->
-                catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
                         .thenCompose(snapshot ->
                                 streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
             case Statement.AlterStream _ ->
@@ -142,7 +143,7 @@ final class ScriptRunner {
             case Statement.AlterSite site ->
                 catalog.trySynchronize().thenCompose(snapshot -> streamStatements.alterSite(site, snapshot));
             case Statement.ForceRecovery recovery ->
-                catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
                         .thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
             case Statement.Show show ->
                 readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
