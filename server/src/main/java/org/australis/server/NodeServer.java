@@ -49,7 +49,7 @@ public final class NodeServer implements AutoCloseable {
                 process.compute(() -> startClusterNode(endpoint)).join();
         client = AustralisClient.attach(process, endpoint);
         NodeMetrics metrics = new NodeMetrics(process, clusterNode);
-        router = new ApiRouter(client, new LocalNode(process, clusterNode, client), metrics::formatMetrics);
+        router = new ApiRouter(client, new LocalNode(process, endpoint, clusterNode, client), metrics::formatMetrics);
         httpServer = HttpServer.start(
                 ListenAddresses.selectAddress(httpAddress.getHostString(), httpAddress.getPort(), tls != null),
                 tls,

@@ -113,6 +113,18 @@ public final class Authenticator {
         throw createInvalidTokenError();
     }
 
+    /**
+     * Throws UNAUTHORIZED if a token has been revoked. A request that changes the catalog calls it after reading the leader's
+     * version, since the node that admitted the request may have had an old copy.
+     *
+     * @param tokenHash empty for a request of a node
+     */
+    public void requireValidToken(String tokenHash) {
+        if (!tokenHash.isEmpty() && !tokens.principalsByHash().containsKey(tokenHash)) {
+            throw createInvalidTokenError();
+        }
+    }
+
     /** Returns whether nodes authenticate by certificate instead of by {@link #isNodeToken}. */
     public boolean requiresCertificate() {
         return nodeTokenHash == null;

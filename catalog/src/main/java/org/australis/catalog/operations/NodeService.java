@@ -26,6 +26,7 @@ import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.admin.NodeMethods;
 import org.australis.protocol.admin.NodeMethods.NodeDescription;
 import org.australis.protocol.admin.NodeMethods.NodeState;
+import org.australis.protocol.security.Principal;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.Rpc;
 import org.jspecify.annotations.Nullable;
@@ -58,12 +59,13 @@ public final class NodeService {
     }
 
     public void start() {
-        catalog.addListener(this::applyCatalog);
-        applyCatalog(catalog.getSnapshot());
+        // A revocation does not wait for the disk, whose fsyncs may hang.
+        catalog.addReceiptListener(this::applyCatalog);
+        applyCatalog(catalog.getReceivedState());
         Rpc rpc = endpoint.rpc();
         rpc.register(GET_REPLICA_REPORT, _ -> CompletableFuture.completedFuture(reportSupplier.get()));
         rpc.register(NodeMethods.CHECK_STOP, request -> checkStop(new TreeSet<>(request.nodes())));
-        rpc.register(NodeMethods.SET_STATE, this::handleStateRequest);
+        rpc.registerWithCaller(NodeMethods.SET_STATE, this::handleStateRequest);
         rpc.register(NodeMethods.LIST_NODES, _ -> synchronizeCatalog().thenApply(this::listNodes));
         rpc.register(NodeMethods.FORCE_VOTE, this::forceVote);
     }
@@ -130,18 +132,19 @@ public final class NodeService {
                 .thenApply(_ -> reports);
     }
 
-    private CompletableFuture<NodeDescription> handleStateRequest(NodeMethods.StateRequest request) {
+    private CompletableFuture<NodeDescription> handleStateRequest(Principal caller, NodeMethods.StateRequest request) {
         ClusterConfig.Node node = config.getNode(request.node());
         return request.force()
                 ? fetchReports(Set.of(node.name()))
-                        .thenCompose(reports -> setState(node, request.state(), reports.isEmpty()))
-                : setState(node, request.state(), false);
+                        .thenCompose(reports -> setState(caller, node, request.state(), reports.isEmpty()))
+                : setState(caller, node, request.state(), false);
     }
 
     private CompletableFuture<NodeDescription> setState(
-            ClusterConfig.Node node, NodeState state, boolean abandonsFragments) {
+            Principal caller, ClusterConfig.Node node, NodeState state, boolean abandonsFragments) {
         return synchronizeCatalog()
                 .thenCompose(snapshot -> {
+                    endpoint.authenticator().requireValidToken(caller.tokenHash());
                     String refusal = findRefusal(snapshot, describeNode(snapshot, node), state, abandonsFragments);
                     if (refusal != null) {
                         throw new AustralisException(
@@ -159,7 +162,7 @@ public final class NodeService {
                 })
                 .thenCompose(applied -> applied
                         ? CompletableFuture.completedFuture(describeNode(catalog.getReceivedState(), node))
-                        : setState(node, state, abandonsFragments));
+                        : setState(caller, node, state, abandonsFragments));
     }
 
     private @Nullable String findRefusal(

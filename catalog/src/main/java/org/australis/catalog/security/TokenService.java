@@ -7,6 +7,7 @@ import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.TokenMethods;
+import org.australis.protocol.security.Principal;
 import org.australis.transport.Endpoint;
 import org.australis.transport.rpc.Rpc;
 
@@ -23,11 +24,15 @@ public final class TokenService {
     }
 
     public void start() {
-        catalog.addListener(this::applyCatalog);
-        applyCatalog(catalog.getSnapshot());
+        // A revocation does not wait for the disk, whose fsyncs may hang.
+        catalog.addReceiptListener(this::applyCatalog);
+        applyCatalog(catalog.getReceivedState());
         Rpc rpc = endpoint.rpc();
-        rpc.register(TokenMethods.CREATE_TOKEN, token -> changeTokens(entry -> entry.addToken(token)));
-        rpc.register(TokenMethods.REVOKE_TOKEN, request -> changeTokens(entry -> entry.removeToken(request.name())));
+        rpc.registerWithCaller(
+                TokenMethods.CREATE_TOKEN, (caller, token) -> changeTokens(caller, entry -> entry.addToken(token)));
+        rpc.registerWithCaller(
+                TokenMethods.REVOKE_TOKEN,
+                (caller, request) -> changeTokens(caller, entry -> entry.removeToken(request.name())));
         rpc.register(
                 TokenMethods.LIST_TOKENS,
                 _ -> catalog.trySynchronize()
@@ -47,9 +52,10 @@ public final class TokenService {
     }
 
     /** Returns a catalog version that includes the change. It retries only after another change has succeeded. */
-    private CompletableFuture<Long> changeTokens(UnaryOperator<TokensEntry> change) {
+    private CompletableFuture<Long> changeTokens(Principal caller, UnaryOperator<TokensEntry> change) {
         return catalog.readCommittedState(SYNCHRONIZE_TIMEOUT_NANOS)
                 .thenCompose(snapshot -> {
+                    endpoint.authenticator().requireValidToken(caller.tokenHash());
                     Transaction transaction = Transaction.create();
                     transaction.requireUnchanged(snapshot, TokensEntry.KIND, TokensEntry.NAME);
                     transaction.put(TokensEntry.KIND, TokensEntry.NAME, change.apply(readEntry(snapshot)));
@@ -58,6 +64,6 @@ public final class TokenService {
                 .thenCompose(applied -> applied
                         ? CompletableFuture.completedFuture(
                                 catalog.getReceivedState().getVersion())
-                        : changeTokens(change));
+                        : changeTokens(caller, change));
     }
 }

@@ -39,20 +39,28 @@ public final class AdminClient {
 
     private final Endpoint endpoint;
     private final List<String> nodeNames;
+    private final String tokenHash;
 
     public AdminClient(Endpoint endpoint) {
+        this(endpoint, "");
+    }
+
+    /** Creates a client with which a node changes the catalog for the holder of a token, unless that has been revoked. */
+    public AdminClient(Endpoint endpoint, String tokenHash) {
+        this.tokenHash = tokenHash;
         this.endpoint = endpoint;
         this.nodeNames = listNodesByPreference(endpoint);
     }
 
     /** Runs statements. They are sent once: after UNAVAILABLE, any prefix of them may have taken effect. */
     public CompletableFuture<SqlResponse> executeSql(String sql) {
-        return selectNode().thenCompose(node -> RemoteScript.execute(endpoint, node, AdminMethods.EXECUTE_SQL, sql));
+        return selectNode()
+                .thenCompose(node -> RemoteScript.execute(endpoint, node, AdminMethods.EXECUTE_SQL, sql, tokenHash));
     }
 
     /** Loads a reference table. Loading the same rows again succeeds, so the caller may retry after UNAVAILABLE. */
     public CompletableFuture<SqlResponse> loadReferenceTable(String table, Batch rows) {
-        ReferenceRows request = new ReferenceRows(table, BatchCodec.encode(rows));
+        ReferenceRows request = new ReferenceRows(table, BatchCodec.encode(rows), tokenHash);
         return selectNode()
                 .thenCompose(node ->
                         endpoint.rpc().call(node, AdminMethods.LOAD_REFERENCE_TABLE, request, LOAD_TIMEOUT_NANOS));

@@ -28,6 +28,7 @@ import org.australis.protocol.admin.AdminMethods.StreamDescription;
 import org.australis.protocol.admin.AdminMethods.TableDescription;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.security.Principal;
+import org.australis.protocol.security.Role;
 import org.australis.sql.statement.Statement;
 import org.australis.sql.statement.StatementParser;
 import org.australis.transport.Endpoint;
@@ -76,16 +77,22 @@ public final class AdminService {
         rpc.register(
                 AdminMethods.GET_SCRIPT_OUTCOME,
                 request -> CompletableFuture.completedFuture(scripts.getOutcome(request.requestId())));
-        rpc.register(
+        rpc.registerWithCaller(
                 AdminMethods.EXECUTE_SQL,
-                request -> scripts.trackScript(request.requestId(), admitScript(request, this::executeSql)));
+                (caller, request) -> scripts.trackScript(
+                        request.requestId(),
+                        admitScript(request, _ -> executeSql(request, resolveTokenHash(caller, request.tokenHash())))));
         rpc.register(
                 COORDINATE_SQL,
                 request -> scripts.trackScript(request.requestId(), admitScript(request, this::coordinateSql)));
         rpc.registerWithCaller(AdminMethods.DESCRIBE_TABLE, this::describeTable);
         rpc.register(AdminMethods.DESCRIBE_QUERY, this::describeQuery);
         rpc.register(AdminMethods.DESCRIBE_VERSIONS, this::describeVersions);
-        rpc.register(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
+        rpc.registerWithCaller(AdminMethods.LOAD_REFERENCE_TABLE, this::loadReferenceTable);
+    }
+
+    private static String resolveTokenHash(Principal caller, String forwardedTokenHash) {
+        return caller.role() == Role.NODE ? forwardedTokenHash : caller.tokenHash();
     }
 
     private CompletableFuture<SqlResponse> admitScript(
@@ -97,12 +104,12 @@ public final class AdminService {
     }
 
     private CompletableFuture<SqlResponse> coordinateSql(SqlRequest request) {
-        ScriptGuard guard = new ScriptGuard(endpoint.environment().clock());
+        ScriptGuard guard = new ScriptGuard(endpoint, request.tokenHash());
         return parseScript(request).thenCompose(statements -> scriptRunner.runScript(statements, guard));
     }
 
-    private CompletableFuture<SqlResponse> executeSql(SqlRequest request) {
-        ScriptGuard guard = new ScriptGuard(endpoint.environment().clock());
+    private CompletableFuture<SqlResponse> executeSql(SqlRequest request, String tokenHash) {
+        ScriptGuard guard = new ScriptGuard(endpoint, tokenHash);
         return parseScript(request)
                 .thenCompose(statements -> statements.stream().noneMatch(ScriptRunner::needsCoordinator)
                         ? scriptRunner.runScript(statements, guard)
@@ -110,7 +117,8 @@ public final class AdminService {
                             guard.requireRecentArrival();
                             return coordinator.equals(endpoint.name())
                                     ? scriptRunner.runScript(statements, guard)
-                                    : RemoteScript.execute(endpoint, coordinator, COORDINATE_SQL, request.sql());
+                                    : RemoteScript.execute(
+                                            endpoint, coordinator, COORDINATE_SQL, request.sql(), tokenHash);
                         }));
     }
 
@@ -140,12 +148,14 @@ public final class AdminService {
                 .exceptionally(error -> endpoint.name());
     }
 
-    private CompletableFuture<SqlResponse> loadReferenceTable(ReferenceRows request) {
+    private CompletableFuture<SqlResponse> loadReferenceTable(Principal caller, ReferenceRows request) {
         // The request, its JSON form in the draft, and the compressed entry.
         return budget.runWithBytes(
                 REQUEST_OVERHEAD_BYTES + 4L * request.batch().length,
-                () -> committer.commitDraft(
-                        draft -> endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft))));
+                () -> committer.commitDraft(draft -> {
+                    endpoint.authenticator().requireValidToken(resolveTokenHash(caller, request.tokenHash()));
+                    return endpoint.scheduler().offload(() -> ReferenceTableLoader.loadTable(request, draft));
+                }));
     }
 
     private CompletableFuture<TableDescription> describeTable(Principal caller, NameRequest request) {

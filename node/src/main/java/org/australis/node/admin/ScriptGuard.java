@@ -16,6 +16,8 @@ import org.australis.core.io.Clock;
 import org.australis.core.time.Timestamps;
 import org.australis.core.value.Durations;
 import org.australis.sql.statement.Statement;
+import org.australis.transport.Authenticator;
+import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,12 +32,16 @@ final class ScriptGuard {
 
     private record EditResult<T>(T value, CatalogSnapshot snapshot) {}
 
+    private final Authenticator authenticator;
+    private final String tokenHash;
     private final Clock clock;
     private final long arrivalNanos;
     private final Map<Target, List<Object>> identitiesByTarget = new HashMap<>();
 
-    ScriptGuard(Clock clock) {
-        this.clock = clock;
+    ScriptGuard(Endpoint endpoint, String tokenHash) {
+        this.tokenHash = tokenHash;
+        authenticator = endpoint.authenticator();
+        clock = endpoint.environment().clock();
         arrivalNanos = clock.monotonicNanos();
     }
 
@@ -58,6 +64,11 @@ final class ScriptGuard {
         }
     }
 
+    /** Throws UNAUTHORIZED if the script's token has been revoked. Call it after reading the leader's version of the catalog. */
+    void requireValidToken() {
+        authenticator.requireValidToken(tokenHash);
+    }
+
     void recordTargets(List<Statement> statements, CatalogSnapshot snapshot) {
         for (Statement statement : statements) {
             Target target = findTarget(statement);
@@ -72,6 +83,7 @@ final class ScriptGuard {
             DraftCommitter committer, List<Statement> statements, Function<CatalogDraft, CompletableFuture<T>> editor) {
         return committer
                 .commitDraft(draft -> {
+                    requireValidToken();
                     statements.forEach(statement -> requireSameTarget(statement, draft.getSnapshot()));
                     return editor.apply(draft).thenApply(value -> new EditResult<>(value, draft.getSnapshot()));
                 })

@@ -74,11 +74,10 @@ final class ScriptRunner {
 
     private CompletableFuture<SqlResponse> runStatements(List<Statement> statements, ScriptGuard guard) {
         CompletableFuture<?> baseline = statements.stream().anyMatch(ScriptGuard::changesExistingEntry)
-                ? catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
-                        .thenAccept(snapshot -> {
-                            guard.requireRecentArrival();
-                            guard.recordTargets(statements, snapshot);
-                        })
+                ? readAuthorizedState(guard).thenAccept(snapshot -> {
+                    guard.requireRecentArrival();
+                    guard.recordTargets(statements, snapshot);
+                })
                 : CompletableFuture.completedFuture(true);
         return baseline.thenCompose(_ -> {
             CompletableFuture<SqlResponse> response = new CompletableFuture<>();
@@ -133,7 +132,7 @@ final class ScriptRunner {
     private CompletableFuture<List<StatementResult>> runGroup(List<Statement> group, ScriptGuard guard) {
         return switch (group.getFirst()) {
             case Statement.CreateStream _ ->
-                catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                readAuthorizedState(guard)
                         .thenCompose(snapshot ->
                                 streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
             case Statement.AlterStream _ ->
@@ -143,8 +142,7 @@ final class ScriptRunner {
             case Statement.AlterSite site ->
                 catalog.trySynchronize().thenCompose(snapshot -> streamStatements.alterSite(site, snapshot));
             case Statement.ForceRecovery recovery ->
-                catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
-                        .thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
+                readAuthorizedState(guard).thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
             case Statement.Show show ->
                 readCatalog(snapshot -> StatementResults.createListing(show.target(), snapshot));
             case Statement.ExplainQuery explain ->
@@ -157,6 +155,14 @@ final class ScriptRunner {
                                 .explainSelect(explain)));
             default -> schemaStatements.executeStatements(group, guard);
         };
+    }
+
+    private CompletableFuture<CatalogState> readAuthorizedState(ScriptGuard guard) {
+        return catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS)
+                .thenApply(snapshot -> {
+                    guard.requireValidToken();
+                    return snapshot;
+                });
     }
 
     private CompletableFuture<List<StatementResult>> readCatalog(Function<CatalogState, StatementResult> reader) {

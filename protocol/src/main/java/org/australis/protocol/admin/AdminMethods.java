@@ -112,8 +112,12 @@ public final class AdminMethods {
     /** Names a table or query. */
     public record NameRequest(String name) {}
 
-    /** One or more statements, which run in order up to the first error. {@code requestId} is random. */
-    public record SqlRequest(long requestId, String sql) {}
+    /**
+     * One or more statements, which run in order up to the first error. {@code requestId} is random.
+     *
+     * @param tokenHash of the client for which a node sends the request, or empty. It is ignored if a client sends it.
+     */
+    public record SqlRequest(long requestId, String sql, String tokenHash) {}
 
     /** Names an earlier {@link SqlRequest} to the same node. */
     public record OutcomeRequest(long requestId) {}
@@ -140,8 +144,8 @@ public final class AdminMethods {
     /** A message, and a table of text for SHOW and EXPLAIN. */
     public record StatementResult(String message, List<String> columns, List<List<String>> rows) {}
 
-    /** The whole content of a reference table, in the form of {@code BatchCodec}. */
-    public record ReferenceRows(String table, byte[] batch) {}
+    /** The whole content of a reference table, in the form of {@code BatchCodec}. {@code tokenHash} is as in {@link SqlRequest}. */
+    public record ReferenceRows(String table, byte[] batch, String tokenHash) {}
 
     /**
      * What a source needs to know.

@@ -15,7 +15,6 @@ import org.australis.client.AustralisClient;
 import org.australis.client.json.StatusJsonWriter;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
-import org.australis.protocol.admin.AdminMethods;
 import org.australis.protocol.security.Permission;
 import org.australis.server.http.HttpExchange;
 import org.australis.server.http.HttpHandler;
@@ -26,6 +25,7 @@ public final class ApiRouter implements HttpHandler {
     private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
     private final AustralisClient client;
+    private final LocalNode node;
     private final List<Route> routes;
 
     /** {@code handler} gets the name in the path, or an empty string if the pattern has no group. */
@@ -47,6 +47,7 @@ public final class ApiRouter implements HttpHandler {
 
     public ApiRouter(AustralisClient client, LocalNode node, Supplier<byte[]> metrics) {
         this.client = client;
+        this.node = node;
         TableHandler tables = new TableHandler(client, node);
         EventStreamHandler events = new EventStreamHandler(client);
         routes = List.of(
@@ -142,7 +143,7 @@ public final class ApiRouter implements HttpHandler {
         } catch (CharacterCodingException _) {
             throw AustralisException.invalid("the SQL text is not valid UTF-8");
         }
-        exchange.respondWithJson(new AdminMethods.SqlResponse(client.executeSql(sql)));
+        exchange.respondWithJson(node.runAsPrincipal(exchange.getPrincipal(), admin -> admin.executeSql(sql)));
     }
 
     private void sendStatus(HttpExchange exchange, String query) {

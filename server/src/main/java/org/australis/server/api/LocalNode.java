@@ -3,19 +3,26 @@ package org.australis.server.api;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.security.SiteAuthorizer;
 import org.australis.client.AustralisClient;
+import org.australis.client.admin.AdminClient;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.schema.TableDefinition;
 import org.australis.node.ClusterNode;
 import org.australis.protocol.security.Principal;
 import org.australis.runtime.ProcessEnvironment;
+import org.australis.transport.Endpoint;
 
 /** What the HTTP API asks of its own node. Each method blocks until the event loop has answered. */
-public record LocalNode(ProcessEnvironment process, ClusterNode clusterNode, AustralisClient client) {
+public record LocalNode(
+        ProcessEnvironment process, Endpoint endpoint, ClusterNode clusterNode, AustralisClient client) {
     private static final long HEALTH_TIMEOUT_SECONDS = 2;
 
     TableDefinition getTableDefinition(String table) {
@@ -40,6 +47,16 @@ public record LocalNode(ProcessEnvironment process, ClusterNode clusterNode, Aus
             if (refusal.isPresent()) {
                 throw refusal.get();
             }
+        }
+    }
+
+    /** Runs a change for {@code principal}. It fails if the catalog shows a revocation that this node has not received. */
+    <T> T runAsPrincipal(Principal principal, Function<AdminClient, CompletableFuture<T>> change) {
+        try {
+            return process.submit(() -> change.apply(new AdminClient(endpoint, principal.tokenHash())))
+                    .join();
+        } catch (CompletionException exception) {
+            throw Futures.unwrapError(exception);
         }
     }
 

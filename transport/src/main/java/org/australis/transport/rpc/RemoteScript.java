@@ -35,9 +35,20 @@ public final class RemoteScript {
 
     public static CompletableFuture<SqlResponse> execute(
             Endpoint endpoint, String nodeName, RpcMethod<SqlRequest, SqlResponse> method, String sql) {
+        return execute(endpoint, nodeName, method, sql, "");
+    }
+
+    /** Sends a script for the client whose token has {@code tokenHash}. */
+    public static CompletableFuture<SqlResponse> execute(
+            Endpoint endpoint,
+            String nodeName,
+            RpcMethod<SqlRequest, SqlResponse> method,
+            String sql,
+            String tokenHash) {
         RemoteScript script = new RemoteScript(endpoint, nodeName);
         Futures.addCallbacks(
-                endpoint.rpc().call(nodeName, method, new SqlRequest(script.requestId, sql), SCRIPT_TIMEOUT_NANOS),
+                endpoint.rpc()
+                        .call(nodeName, method, new SqlRequest(script.requestId, sql, tokenHash), SCRIPT_TIMEOUT_NANOS),
                 script.result::complete,
                 error -> {
                     if (error.code() == AustralisException.Code.UNAVAILABLE) {
