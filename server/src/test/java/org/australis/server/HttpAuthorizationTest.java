@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import org.australis.client.AustralisClient;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.security.Role;
 import org.australis.runtime.ClusterDirectory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpAuthorizationTest extends AuthorizationFixture {
@@ -53,6 +55,26 @@ class HttpAuthorizationTest extends AuthorizationFixture {
     @AfterEach
     void closeClient() {
         http.shutdownNow();
+    }
+
+    @Test
+    @Timeout(30)
+    void tokenOfAClusterWithALaterCatalogVersionIsUnauthorized() throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(getNode().getUrl() + "/v1/status"))
+                .header("Authorization", "Bearer 1000000.foreign-http")
+                .build();
+        try (HttpClient httpClient = HttpClient.newBuilder()
+                .sslContext(cluster.getDirectory().getCredentials().createHttpClientContext())
+                .build()) {
+            assertThat(httpClient
+                            .send(request, HttpResponse.BodyHandlers.ofString())
+                            .statusCode())
+                    .isEqualTo(401);
+        }
+        try (AustralisClient client =
+                AustralisClient.connect(cluster.getDirectory(), "r01", "client", "1000000.foreign-binary")) {
+            assertThatThrownBy(client::getStatus).hasMessageContaining("the token is invalid or has been revoked");
+        }
     }
 
     @Test

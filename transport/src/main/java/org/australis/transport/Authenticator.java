@@ -3,7 +3,10 @@ package org.australis.transport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.australis.core.AustralisException;
 import org.australis.protocol.security.BearerToken;
@@ -17,12 +20,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Authenticator {
     private static final long NO_CATALOG = -1;
+    private static final int MAX_FOREIGN_TOKEN_COUNT = 10_000;
 
     private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash) {}
 
     private final @Nullable String nodeTokenHash;
     private final Principal initialAdmin;
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
+    /** Tokens that the leader's catalog lacked after they had been presented. */
+    private final Set<BearerToken> foreignTokens = ConcurrentHashMap.newKeySet();
+
+    private @Nullable Supplier<CompletableFuture<?>> synchronizer;
     private volatile Tokens tokens = new Tokens(NO_CATALOG, Map.of());
     private volatile Set<String> removedNodes = Set.of();
     private volatile boolean ownNodeRemoved;
@@ -103,7 +111,7 @@ public final class Authenticator {
         if (principal != null) {
             return principal;
         }
-        if (token.catalogVersion() > current.catalogVersion()) {
+        if (isPossiblyNewer(token, current)) {
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE,
                     current.catalogVersion() == NO_CATALOG
@@ -111,6 +119,41 @@ public final class Authenticator {
                             : "the token is newer than the node's copy of the catalog");
         }
         throw createInvalidTokenError();
+    }
+
+    /** Sets a call that completes once {@link #setTokens} has been given the leader's version, and fails if there is no leader. */
+    public void setSynchronizer(Supplier<CompletableFuture<?>> synchronizer) {
+        this.synchronizer = synchronizer;
+    }
+
+    /**
+     * Asks the leader about a token that claims a later catalog version than this node has. If the leader answers,
+     * {@link #authenticateClient} then accepts the token or refuses it for good. Call it on the event loop. It never fails.
+     */
+    public CompletableFuture<?> resolveToken(String tokenText) {
+        BearerToken token = BearerToken.parse(tokenText);
+        if (synchronizer == null || !needsResolution(tokenText)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return synchronizer.get().handle((_, error) -> {
+            if (foreignTokens.size() >= MAX_FOREIGN_TOKEN_COUNT) {
+                foreignTokens.clear();
+            }
+            return error == null && !tokens.principalsByHash().containsKey(token.hash()) && foreignTokens.add(token);
+        });
+    }
+
+    /** Returns whether only the leader can tell if the token is valid. */
+    public boolean needsResolution(String tokenText) {
+        Tokens current = tokens;
+        BearerToken token = BearerToken.parse(tokenText);
+        return current.catalogVersion() != NO_CATALOG
+                && !current.principalsByHash().containsKey(token.hash())
+                && isPossiblyNewer(token, current);
+    }
+
+    private boolean isPossiblyNewer(BearerToken token, Tokens current) {
+        return token.catalogVersion() > current.catalogVersion() && !foreignTokens.contains(token);
     }
 
     /**

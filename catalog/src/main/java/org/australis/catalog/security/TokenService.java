@@ -5,6 +5,7 @@ import java.util.function.UnaryOperator;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.Transaction;
+import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
 import org.australis.protocol.admin.TokenMethods;
 import org.australis.protocol.security.Principal;
@@ -17,6 +18,8 @@ public final class TokenService {
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
+    private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(true);
+    private boolean isReadQueued;
 
     public TokenService(Endpoint endpoint, ReplicatedCatalog catalog) {
         this.endpoint = endpoint;
@@ -27,6 +30,7 @@ public final class TokenService {
         // A revocation does not wait for the disk, whose fsyncs may hang.
         catalog.addReceiptListener(this::applyCatalog);
         applyCatalog(catalog.getReceivedState());
+        endpoint.authenticator().setSynchronizer(this::synchronizeTokens);
         Rpc rpc = endpoint.rpc();
         rpc.registerWithCaller(
                 TokenMethods.CREATE_TOKEN, (caller, token) -> changeTokens(caller, entry -> entry.addToken(token)));
@@ -38,6 +42,22 @@ public final class TokenService {
                 _ -> catalog.trySynchronize()
                         .thenApply(snapshot ->
                                 new TokenMethods.TokenList(readEntry(snapshot).tokens())));
+    }
+
+    /** Returns a read that starts after this call. Anyone can cause one, so callers share it and only one runs at a time. */
+    private CompletableFuture<?> synchronizeTokens() {
+        if (!catalog.isAvailable()) {
+            return CompletableFuture.failedFuture(
+                    new AustralisException(AustralisException.Code.UNAVAILABLE, "the catalog has no reachable leader"));
+        }
+        if (!isReadQueued) {
+            isReadQueued = true;
+            lastRead = lastRead.handle((_, _) -> true).thenCompose(_ -> {
+                isReadQueued = false;
+                return catalog.readCommittedState(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS);
+            });
+        }
+        return lastRead;
     }
 
     private void applyCatalog(CatalogSnapshot snapshot) {

@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -129,6 +130,11 @@ public final class ApiRouter implements HttpHandler {
             return;
         }
         throw new AustralisException(AustralisException.Code.NOT_FOUND, "unknown path " + Values.quoteText(path));
+    }
+
+    @Override
+    public CompletableFuture<?> submitToEventLoop(Supplier<CompletableFuture<?>> operation) {
+        return node.process().submit(() -> operation.get().thenApply(_ -> true));
     }
 
     private void executeSql(HttpExchange exchange) {

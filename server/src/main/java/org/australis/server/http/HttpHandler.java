@@ -1,5 +1,7 @@
 package org.australis.server.http;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.australis.protocol.security.Permission;
 
 /** Serves the requests of an {@link HttpServer}. */
@@ -9,4 +11,9 @@ public interface HttpHandler {
 
     /** Returns what a request for {@code rawPath} requires. The server checks it before it reads the body. */
     Permission getPermission(String rawPath);
+
+    /** Runs {@code operation} on the thread that updates the node's authenticator. */
+    default CompletableFuture<?> submitToEventLoop(Supplier<CompletableFuture<?>> operation) {
+        return operation.get();
+    }
 }

@@ -8,11 +8,14 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.australis.core.AustralisException;
+import org.australis.core.io.Futures;
 import org.australis.core.value.Values;
 import org.australis.protocol.security.Permission;
 import org.australis.protocol.security.Principal;
 import org.australis.transport.Authenticator;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the bearer token of each request, and closes a connection when the token of its last request is revoked. */
 final class RequestAuthorizer {
@@ -39,18 +42,40 @@ final class RequestAuthorizer {
             }
             return Principal.ANONYMOUS;
         }
-        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        if (!header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+        String token = findToken(head);
+        if (token == null) {
             throw new AustralisException(
                     AustralisException.Code.UNAUTHORIZED, "the request has no header 'Authorization: Bearer TOKEN'");
         }
-        Principal principal = authenticator.authenticateClient(
-                header.substring(SCHEME.length()).strip());
+        Principal principal = authenticator.authenticateClient(token);
         principal.requirePermission(permission, Values.quoteText(path));
         if (principalsByChannel.put(channel, principal) == null) {
             channel.closeFuture().addListener(_ -> principalsByChannel.remove(channel));
         }
         return principal;
+    }
+
+    /**
+     * Completes with the error for a refused request. A token that is newer than the node's catalog may be another cluster's,
+     * which only the leader can tell.
+     */
+    CompletableFuture<AustralisException> resolveRefusal(HttpRequest head, AustralisException refusal) {
+        String token = findToken(head);
+        if (token == null
+                || refusal.code() != AustralisException.Code.UNAVAILABLE
+                || !authenticator.needsResolution(token)) {
+            return CompletableFuture.completedFuture(refusal);
+        }
+        return handler.submitToEventLoop(() -> authenticator.resolveToken(token))
+                .thenApply(_ -> authenticator.authenticateClient(token))
+                .handle((_, error) -> error == null ? refusal : Futures.unwrapError(error));
+    }
+
+    private static @Nullable String findToken(HttpRequest head) {
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        return header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())
+                ? header.substring(SCHEME.length()).strip()
+                : null;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the close.

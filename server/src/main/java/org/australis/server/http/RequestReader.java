@@ -23,6 +23,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -56,6 +57,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     private Principal principal = Principal.ANONYMOUS;
     private boolean refused;
     private boolean isInputClosed;
+    /** Incomplete while a refusal waits to be written. */
+    private CompletableFuture<?> refusalWrite = CompletableFuture.completedFuture(true);
 
     RequestReader(
             RequestAuthorizer authorizer,
@@ -87,7 +90,12 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
                 dispatchRequest(context.channel());
             }
         } catch (AustralisException error) {
-            refuseRequest(context.channel(), error);
+            refused = true;
+            discardBody();
+            refusalWrite = (message instanceof HttpRequest head
+                            ? authorizer.resolveRefusal(head, error)
+                            : CompletableFuture.completedFuture(error))
+                    .thenAcceptAsync(refusal -> refuseRequest(context.channel(), refusal), context.executor());
         }
     }
 
@@ -112,10 +120,8 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     /** Closes a half-closed connection unless a request is being served. A refusal may still be in the write buffer. */
     private void closeAfterLastResponse(Channel channel) {
         if (isInputClosed && channel.config().isAutoRead()) {
-            channel.pipeline()
-                    .firstContext()
-                    .writeAndFlush(Unpooled.EMPTY_BUFFER)
-                    .addListener(ChannelFutureListener.CLOSE);
+            refusalWrite.thenRun(
+                    () -> channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE));
         }
     }
 
@@ -196,8 +202,6 @@ final class RequestReader extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void refuseRequest(Channel channel, AustralisException error) {
-        refused = true;
-        discardBody();
         FullHttpResponse response = HttpResponses.createErrorResponse(error);
         HttpUtil.setKeepAlive(response, false);
         SslHandler tls = channel.pipeline().get(SslHandler.class);

@@ -84,6 +84,8 @@ record Handshake(
     /** Checks the claim against the token or against {@code certifiedName}, the name in the connection's certificate. */
     Principal authenticate(Authenticator authenticator, ClusterConfig config, String certifiedName) {
         if (peerKind == PeerKind.CLIENT) {
+            // The client retries after UNAVAILABLE, and then gets the leader's answer.
+            var _ = authenticator.resolveToken(token);
             Principal principal = authenticator.authenticateClient(token);
             if (config.hasNode(name)) {
                 throw principal.createForbiddenError("using the name of node " + name);
