@@ -40,6 +40,7 @@ public final class ClusterNode {
     private final LongSupplier heapUsedBytes;
     private final ReplicatedCatalog catalog;
     private final RegionTopology topology;
+    private final TokenService tokens;
     private final IngestService ingest;
     private final FragmentHost fragments;
 
@@ -55,6 +56,7 @@ public final class ClusterNode {
         this.heapUsedBytes = heapUsedBytes;
         this.catalog = new ReplicatedCatalog(endpoint);
         this.topology = new RegionTopology(endpoint.config(), catalog);
+        this.tokens = new TokenService(endpoint, catalog);
         this.ingest = new IngestService(endpoint, catalog, topology);
         this.fragments =
                 new FragmentHost(endpoint, catalog, ingest, new RecordRecomputer(endpoint.scheduler(), catalog));
@@ -69,7 +71,7 @@ public final class ClusterNode {
             voter.start();
         }
         new NodeService(endpoint, catalog, voter, () -> createReplicaReport(voter != null && voter.isVoting())).start();
-        new TokenService(endpoint, catalog).start();
+        tokens.start();
         catalog.start(this::listVotersByDistance);
         ingest.start();
         fragments.start();
@@ -111,6 +113,10 @@ public final class ClusterNode {
     /** Completes when this node first runs or reads a scan. */
     public CompletableFuture<Void> awaitFirstScan() {
         return fragments.awaitFirstScan();
+    }
+
+    public void setAdminTokenHash(String tokenHash) {
+        tokens.setAdminTokenHash(tokenHash);
     }
 
     public Catalog getCatalog() {

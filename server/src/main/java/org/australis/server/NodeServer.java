@@ -29,6 +29,7 @@ public final class NodeServer implements AutoCloseable {
     private final Endpoint endpoint;
     private final ApiRouter router;
     private final HttpServer httpServer;
+    private final AdminTokenReloader adminTokenReloader;
 
     private NodeServer(
             ClusterConfig config,
@@ -55,6 +56,8 @@ public final class NodeServer implements AutoCloseable {
                 tls,
                 endpoint.authenticator(),
                 router);
+        adminTokenReloader =
+                new AdminTokenReloader(credentials, hash -> process.execute(() -> clusterNode.setAdminTokenHash(hash)));
     }
 
     /** Returns once the node has recovered its storage and listens. It may not have reached the catalog yet. */
@@ -85,6 +88,7 @@ public final class NodeServer implements AutoCloseable {
 
     @Override
     public void close() {
+        adminTokenReloader.close();
         client.close();
         httpServer.close();
         process.close();

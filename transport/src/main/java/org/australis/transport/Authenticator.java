@@ -25,7 +25,7 @@ public final class Authenticator {
     private record Tokens(long catalogVersion, Map<String, Principal> principalsByHash) {}
 
     private final @Nullable String nodeTokenHash;
-    private final Principal initialAdmin;
+    private volatile Principal initialAdmin;
     private final List<Runnable> revocationListeners = new CopyOnWriteArrayList<>();
     /** Tokens that the leader's catalog lacked after they had been presented. */
     private final Set<BearerToken> foreignTokens = ConcurrentHashMap.newKeySet();
@@ -42,7 +42,16 @@ public final class Authenticator {
      */
     public Authenticator(String nodeToken, String adminTokenHash) {
         nodeTokenHash = nodeToken.isEmpty() ? null : BearerToken.hashSecret(nodeToken);
-        initialAdmin = new Principal("admin", Role.ADMIN, List.of(), adminTokenHash);
+        initialAdmin = createAdmin(adminTokenHash);
+    }
+
+    private static Principal createAdmin(String tokenHash) {
+        return new Principal("admin", Role.ADMIN, List.of(), tokenHash);
+    }
+
+    /** Changes {@link #getInitialAdmin}, but not the valid tokens. */
+    public void setAdminTokenHash(String tokenHash) {
+        initialAdmin = createAdmin(tokenHash);
     }
 
     /** Returns the principal of {@code admin.token}, whether or not it has been revoked. */

@@ -44,6 +44,14 @@ public final class TokenService {
                                 new TokenMethods.TokenList(readEntry(snapshot).tokens())));
     }
 
+    /** Applies a new {@code admin.token} as a restart would. One that has been revoked stays revoked. */
+    public void setAdminTokenHash(String tokenHash) {
+        if (!tokenHash.equals(endpoint.authenticator().getInitialAdmin().tokenHash())) {
+            endpoint.authenticator().setAdminTokenHash(tokenHash);
+            applyCatalog(catalog.getReceivedState());
+        }
+    }
+
     /** Returns a read that starts after this call. Anyone can cause one, so callers share it and only one runs at a time. */
     private CompletableFuture<?> synchronizeTokens() {
         if (!catalog.isAvailable()) {

@@ -9,6 +9,7 @@ import org.australis.catalog.CatalogKind;
 import org.australis.catalog.CatalogSnapshot;
 import org.australis.core.AustralisException;
 import org.australis.core.value.Values;
+import org.australis.protocol.security.BearerToken;
 import org.australis.protocol.security.Principal;
 import org.australis.protocol.security.Role;
 
@@ -24,7 +25,6 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
     static final int MAX_SITE_COUNT = 256;
     private static final int MAX_SITE_LENGTH = 256;
     private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,62}");
-    private static final Pattern TOKEN_HASH = Pattern.compile("[0-9a-f]{64}");
 
     /** Returns the stored tokens, with {@code initialAdmin} if the catalog has never held it. */
     static TokensEntry read(CatalogSnapshot snapshot, Principal initialAdmin) {
@@ -85,7 +85,7 @@ record TokensEntry(List<Principal> tokens, List<String> adoptedHashes) {
             throw AustralisException.invalid("the token name is " + Values.quoteText(token.name())
                     + "; expected 1 to 63 letters, digits, '_', '.', '@' or '-'");
         }
-        if (!TOKEN_HASH.matcher(token.tokenHash()).matches()) {
+        if (!BearerToken.isValidHash(token.tokenHash())) {
             throw AustralisException.invalid("the token hash is not 64 hexadecimal digits");
         }
         if (token.role() != Role.ADMIN && token.role() != Role.READ && token.role() != Role.INGEST) {

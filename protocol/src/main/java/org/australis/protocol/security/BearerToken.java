@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
  * @param hash the SHA-256 of the secret, in hexadecimal. A secret is 256 random bits, so it needs no salt.
  */
 public record BearerToken(long catalogVersion, String hash) {
+    private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
     private static final Pattern VERSIONED = Pattern.compile("([0-9]{1,18})\\.(.+)");
 
     public static BearerToken parse(String text) {
@@ -21,6 +22,10 @@ public record BearerToken(long catalogVersion, String hash) {
         return matcher.matches()
                 ? new BearerToken(Long.parseLong(matcher.group(1)), hashSecret(matcher.group(2)))
                 : new BearerToken(0, hashSecret(text));
+    }
+
+    public static boolean isValidHash(String text) {
+        return HASH.matcher(text).matches();
     }
 
     public static String formatText(long catalogVersion, String secret) {

@@ -136,7 +136,7 @@ public record ClusterCredentials(Path directory) {
         return directory.resolve("node.token");
     }
 
-    private Path getAdminTokenHashFile() {
+    public Path getAdminTokenHashFile() {
         return directory.resolve("admin.token.sha256");
     }
 
