@@ -16,6 +16,7 @@ import org.australis.transport.Endpoint;
 /** Schedules the checkpoints of one replica, saves one at a time, and decides how much output each retains. */
 final class CheckpointWriter {
     private static final long PERIOD_NANOS = 10 * Timestamps.SECOND;
+    private static final long EXPIRY_CHECK_PERIOD_NANOS = 2 * Timestamps.SECOND;
 
     private final Endpoint endpoint;
     private final ReplicaStore store;
@@ -27,6 +28,7 @@ final class CheckpointWriter {
 
     private long savedCursor;
     private long dueNanos;
+    private long nextExpiryCheckNanos = Long.MIN_VALUE;
     private boolean isSaving;
 
     CheckpointWriter(
@@ -67,11 +69,25 @@ final class CheckpointWriter {
      * or {@link #cancelSave}.
      */
     boolean tryBeginSave(long stableFrontier) {
-        if (isSaving || stableFrontier <= savedCursor || endpoint.monotonicNanos() < dueNanos) {
+        if (isSaving || !(stableFrontier > savedCursor ? endpoint.monotonicNanos() >= dueNanos : pollExpiredOutput())) {
             return false;
         }
         isSaving = true;
         return true;
+    }
+
+    /** Returns whether a record without new output can be trimmed, for example because its readers have advanced. */
+    private boolean pollExpiredOutput() {
+        if (query.getEntry().retentionNanos() == Timestamps.END
+                || endpoint.monotonicNanos() < nextExpiryCheckNanos
+                || query.findConsumerStage(step) >= 0) {
+            return false;
+        }
+        boolean hasExpiredOutput = Math.min(savedCursor, findNeededFrom(0, savedCursor))
+                > store.getOutputs().getFirst().getRetainedFrom();
+        nextExpiryCheckNanos =
+                endpoint.monotonicNanos() + (hasExpiredOutput ? PERIOD_NANOS : EXPIRY_CHECK_PERIOD_NANOS);
+        return hasExpiredOutput;
     }
 
     void cancelSave() {

@@ -64,7 +64,10 @@ final class FailureRecorder {
                         || Objects.requireNonNull(queries.get(id.queryId()))
                                 .getEntry()
                                 .dropped()
-                        || findRecordedFailure(Objects.requireNonNull(queries.get(id.queryId())), id) != null);
+                        || Objects.requireNonNull(queries.get(id.queryId()))
+                                        .getFailures()
+                                        .findReplicaFailure(id.stage(), id.partition(), nodeName)
+                                != null);
     }
 
     /** Submits the unrecorded failures, unless a submission is in progress. The owner repeats the call. */

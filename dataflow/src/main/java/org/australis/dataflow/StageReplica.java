@@ -298,8 +298,11 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         return closed ? 0 : getStableLane().getStateBytes();
     }
 
+    /** Returns false if the replica only recomputes output, which a later attempt can do as well. */
     boolean isQueryRunning() {
-        return query.isRunning();
+        return query.isRunning()
+                && !query.getEntry().dropped()
+                && !query.getEntry().isRepair();
     }
 
     void scrubOutput() {
@@ -517,11 +520,14 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         return true;
     }
 
-    /** Returns whether the query has failed, and this replica may have lost output that was delivered before that. */
+    /**
+     * Returns whether the query has failed, and this replica must compute up to that time: because it may have lost delivered
+     * output, or to record whether it would fail earlier.
+     */
     private boolean lacksOutputBeforeFailure() {
         FailureEntry own = query.getFailures().findReplicaFailure(id.stage(), id.partition(), endpoint.name());
         return !query.isRunning()
-                && !isFrontierFinal()
+                && (!isFrontierFinal() || (own == null && query.findConsumerStage(step) >= 0))
                 && getLoggedFrontier()
                         < Math.min(query.findOutputEnd(), own == null ? Timestamps.END : own.stableFrontier());
     }
@@ -574,7 +580,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (scanFailure != null) {
             fail(FailureEntry.Cause.ERROR, scanFailure, Timestamps.BEGINNING);
         } else if (stageFailure != null && (query.getEntry().dropped() || !query.isRunning())) {
-            fail(FailureEntry.Cause.ERROR, stageFailure, Timestamps.BEGINNING);
+            endRun();
         } else if (source.isTrimmedEverywhere() && recovery.hasNoPeerWithLaterState()) {
             fail(
                     FailureEntry.Cause.STATE_LOST,
@@ -586,10 +592,17 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     }
 
     private void fail(FailureEntry.Cause cause, String reason, long retainedFrom) {
+        if (!query.getEntry().dropped()
+                && (query.isRunning() || cause == FailureEntry.Cause.ERROR)
+                && query.getFailures().findReplicaFailure(id.stage(), id.partition(), endpoint.name()) == null) {
+            failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal(), retainedFrom);
+        }
+        endRun();
+    }
+
+    private void endRun() {
         if (query.getEntry().dropped()) {
             finishComputing();
-        } else if (query.isRunning()) {
-            failures.recordFailure(id, cause, reason, getLoggedFrontier(), isFrontierFinal(), retainedFrom);
         }
         isRunFailed = true;
         applyCatalog();
@@ -611,7 +624,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     private String describeDrop() {
         long end = query.getEntry().span().to();
         return end == Timestamps.END
-                ? "query " + query.getEntry().name() + " was dropped"
+                ? "query " + query.getEntry().name()
+                        + (query.hasIncompleteDrain()
+                                ? " failed at the end of its record, and was dropped"
+                                : " was dropped")
                 : "the record has a gap, because version " + query.getEntry().name() + " stopped before "
                         + Timestamps.format(end) + "; subscribe from that time to read the rest";
     }

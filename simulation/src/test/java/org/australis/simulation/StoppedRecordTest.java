@@ -14,6 +14,7 @@ import org.australis.simulation.workload.Row;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The delivered stable rows of a query stay in its record after it has failed, or has been replaced or dropped. */
@@ -161,8 +162,8 @@ class StoppedRecordTest extends FailingQueryFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 3})
-    void replacementContinuesAtThePartitionThatFailsFirst(int firstKey) {
+    @CsvSource({"0, false", "1, false", "2, false", "3, false", "0, true", "1, true", "2, true", "3, true"})
+    void replacementContinuesAtThePartitionThatFailsFirst(int firstKey, boolean restartsNodes) {
         script.createQuery("q", "parallelism = 2", PAIRS + " AND a.amount = b.amount");
         sendSeconds(3);
         nextSecond = 7;
@@ -175,6 +176,10 @@ class StoppedRecordTest extends FailingQueryFixture {
                         .mapToObj(index -> new Reading(3 + index, (firstKey + index) % 4))
                         .toArray(Reading[]::new));
         script.world.runFor(5 * SECOND);
+        if (restartsNodes) {
+            script.restartNodes();
+            script.world.runFor(10 * SECOND);
+        }
         script.cluster.executeSql(REPLACEMENT);
 
         assertThat(readCompleteRecord()).hasSize(3 + 4 * BURST_ROW_COUNT);

@@ -144,6 +144,11 @@ public record QueryEntry(
                 span);
     }
 
+    public QueryEntry withStart(long newStart) {
+        return new QueryEntry(
+                id, name, sql, plan, keyColumns, newStart, maxDelayNanos, retentionNanos, dropped, scans, stages, span);
+    }
+
     public QueryEntry markDropped() {
         return new QueryEntry(
                 id, name, sql, plan, keyColumns, start, maxDelayNanos, retentionNanos, true, scans, stages, span);

@@ -9,14 +9,17 @@ import org.jspecify.annotations.Nullable;
  * What is needed to compute the record of a version again after it has released its input.
  *
  * @param end the end of the version's record
+ * @param maxEnd the time up to which output may have been delivered. It is after {@code end} if the version failed in its drain.
  * @param streamCounts how many streams the table of each scan had then. Later ones can have rows before {@code end}, which the record lacks.
  */
-public record RecordEndEntry(long end, List<Integer> streamCounts) {
+public record RecordEndEntry(long end, long maxEnd, List<Integer> streamCounts) {
     public static final CatalogKind<RecordEndEntry> KIND = new CatalogKind<>("record_end", RecordEndEntry.class);
 
     public static RecordEndEntry create(CatalogSnapshot snapshot, QueryEntry version, long end) {
+        long spanEnd = Math.min(end, version.span().to());
         return new RecordEndEntry(
-                Math.min(end, version.span().to()),
+                spanEnd,
+                spanEnd,
                 version.plan().scans().stream()
                         .map(scan -> snapshot.get(TableEntry.KIND, scan.table())
                                 .streams()
@@ -30,5 +33,9 @@ public record RecordEndEntry(long end, List<Integer> streamCounts) {
 
     public static String formatName(QueryEntry version) {
         return Long.toString(version.id());
+    }
+
+    public RecordEndEntry withEnd(long newEnd) {
+        return new RecordEndEntry(Math.min(newEnd, maxEnd), maxEnd, streamCounts);
     }
 }

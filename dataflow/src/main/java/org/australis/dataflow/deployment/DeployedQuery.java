@@ -110,6 +110,12 @@ public final class DeployedQuery {
                 .anyMatch(version -> version.id() != entry.id() && version.holdsInput(catalog.getSnapshot()));
     }
 
+    /** Returns whether the version failed in its drain, before the time up to which it may have delivered output. */
+    public boolean hasIncompleteDrain() {
+        RecordEndEntry recordEnd = RecordEndEntry.find(catalog.getSnapshot(), entry);
+        return recordEnd != null && recordEnd.end() < recordEnd.maxEnd();
+    }
+
     public List<QueryEntry> listRepairs() {
         return entry.listRepairs(catalog.getSnapshot());
     }

@@ -64,8 +64,10 @@ public final class StreamCoordinator {
                     clockTime,
                     getRefusedTime.applyAsLong(index)));
         }
-        return CompletableFuture.completedFuture(
-                new StreamMethods.Description(SiteTimes.computeLatest(store.getLogged(), clockTime), statuses));
+        return CompletableFuture.completedFuture(new StreamMethods.Description(
+                SiteTimes.computeLatest(store.getLogged(), clockTime),
+                store.getView().getRetainedFrom(),
+                statuses));
     }
 
     public CompletableFuture<StreamMethods.Boundaries> getBoundaries() {

@@ -35,8 +35,8 @@ public final class StreamMethods {
     /** The request of {@link #DESCRIBE}. */
     public record DescribeRequest(PartitionId id, boolean includeStreams) {}
 
-    /** One member's view of a partition. */
-    public record Description(SiteTimes latest, List<ClusterStatus.StreamStatus> streams) {}
+    /** One member's view of a partition. It has all rows from {@code retainedFrom} on. */
+    public record Description(SiteTimes latest, long retainedFrom, List<ClusterStatus.StreamStatus> streams) {}
 
     /**
      * What paused streams follow.

@@ -21,7 +21,7 @@ final class DrainPlanner {
             List<FragmentStatus> outputs,
             Transaction transaction) {
         boolean haveAllAnswered = outputs.size() == version.listOutputNodes().size();
-        // Replicas that fail or have lost their input finish before the end. The rest then counts as damaged.
+        // Replicas that fail or have lost their input finish before the end. RESUME tries the rest again.
         boolean haveAllFinished = haveAllAnswered && outputs.stream().allMatch(FragmentStatus::finished);
         long reportedEnd =
                 outputs.stream().mapToLong(FragmentStatus::stableFrontier).reduce(Timestamps.BEGINNING, Math::max);
@@ -42,7 +42,8 @@ final class DrainPlanner {
             transaction.put(
                     RecordEndEntry.KIND,
                     RecordEndEntry.formatName(version),
-                    RecordEndEntry.create(snapshot, version, end));
+                    RecordEndEntry.create(snapshot, version, end)
+                            .withEnd(Math.max(reportedEnd, version.computeRecordStart())));
         } else if (!next.equals(drain)) {
             transaction.put(DrainEntry.KIND, drain.toName(), next);
         }

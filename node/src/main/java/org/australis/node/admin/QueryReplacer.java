@@ -4,16 +4,23 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.australis.catalog.Catalog;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.metadata.FailureEntry;
+import org.australis.catalog.metadata.PartitionEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
+import org.australis.catalog.metadata.QueryStreams;
 import org.australis.catalog.metadata.TableEntry;
+import org.australis.catalog.placement.NodeProbe;
 import org.australis.core.AustralisException;
 import org.australis.core.io.Futures;
 import org.australis.core.time.Timestamps;
 import org.australis.ingest.streams.PartitionCaller;
+import org.australis.ingest.streams.StreamMethods;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
+import org.australis.sql.statement.StartOption;
 import org.australis.sql.statement.Statement;
 import org.australis.transport.Endpoint;
 
@@ -42,9 +49,14 @@ final class QueryReplacer {
         QueryCreator creator = new QueryCreator(draft, endpoint.config(), unreachableNodes);
         return endpoint.scheduler()
                 .offload(() -> creator.planReplacement(statement, oldVersion))
+                .thenCompose(candidate -> statement.options().start() instanceof StartOption.At
+                        ? CompletableFuture.completedFuture(candidate)
+                        : extendToHeldInput(draft.getSnapshot(), oldVersion, candidate))
                 .thenCompose(candidate -> Futures.prefixError(
-                        findRecordEnd(draft.getSnapshot(), oldVersion)
-                                .thenCompose(recordEnd -> putVersions(draft, oldVersion, candidate, recordEnd)),
+                        findRecordEnd(draft.getSnapshot(), oldVersion).thenCompose(recordEnd -> {
+                            requireNoGap(statement, draft.getSnapshot(), oldVersion, candidate, recordEnd);
+                            return putVersions(draft, oldVersion, candidate, recordEnd);
+                        }),
                         statement.position().toString()))
                 .thenApply(boundary -> {
                     // The old version runs again up to the boundary, which makes its record durable.
@@ -71,6 +83,69 @@ final class QueryReplacer {
                                 .mapToLong(FragmentStatus::stableFrontier)
                                 .reduce(version.computeRecordStart(), Math::max)
                         : failures.findRecordEnd());
+    }
+
+    /**
+     * Returns {@code candidate} with the earliest start that its partitions can serve. A version that failed in a backlog holds input
+     * before the trim limit, and its replacement holds that input from the same catalog version on.
+     */
+    private CompletableFuture<QueryEntry> extendToHeldInput(
+            CatalogSnapshot snapshot, QueryEntry oldVersion, QueryEntry candidate) {
+        if (candidate.start() <= oldVersion.start()
+                || QueryFailures.read(snapshot, oldVersion).findQueryFailure() == null) {
+            return CompletableFuture.completedFuture(candidate);
+        }
+        return endpoint.scheduler()
+                .offload(() -> listReadPartitions(snapshot, candidate))
+                .thenCompose(partitions -> caller.describePartitions(partitions, false, NodeProbe.TIMEOUT_NANOS)
+                        .thenApply(descriptions -> {
+                            long retainedFrom = descriptions.stream()
+                                    .mapToLong(StreamMethods.Description::retainedFrom)
+                                    .reduce(Timestamps.BEGINNING, Math::max);
+                            long start = Timestamps.add(
+                                    retainedFrom, candidate.plan().startLookback());
+                            return descriptions.size() == partitions.size() && start < candidate.start()
+                                    ? candidate.withStart(start)
+                                    : candidate;
+                        }));
+    }
+
+    private static List<PartitionEntry> listReadPartitions(CatalogSnapshot snapshot, QueryEntry query) {
+        QueryStreams streams = QueryStreams.find(snapshot, query);
+        return snapshot.list(PartitionEntry.KIND).stream()
+                .filter(partition -> IntStream.range(0, query.scans().size())
+                        .anyMatch(scan -> query.plan()
+                                        .scans()
+                                        .get(scan)
+                                        .table()
+                                        .equals(partition.id().table())
+                                && streams.scans()
+                                                .get(scan)
+                                                .findStart(partition.id().region())
+                                        != Timestamps.END))
+                .toList();
+    }
+
+    /** A version that can be resumed is replaced after the end of its record only if the statement gives a start. */
+    private static void requireNoGap(
+            Statement.CreateQuery statement,
+            CatalogSnapshot snapshot,
+            QueryEntry oldVersion,
+            QueryEntry candidate,
+            long recordEnd) {
+        FailureEntry failure = QueryFailures.read(snapshot, oldVersion).findQueryFailure();
+        long boundary = VersionPlanner.computeEarliestBoundary(oldVersion, candidate.plan(), candidate.start());
+        if (boundary > recordEnd
+                && failure != null
+                && failure.cause() == FailureEntry.Cause.ERROR
+                && !(statement.options().start() instanceof StartOption.At)) {
+            throw new AustralisException(
+                    AustralisException.Code.CONFLICT,
+                    "the record of query " + oldVersion.name() + " ends at " + Timestamps.format(recordEnd)
+                            + ", but the retained input lets the new SQL begin only at " + Timestamps.format(boundary)
+                            + "; resume the query first, or accept the gap with start = '"
+                            + Timestamps.format(candidate.start()) + "'");
+        }
     }
 
     /** A failed version with a known {@code recordEnd} needs no fence, and is continued without a gap. */

@@ -7,6 +7,7 @@ import org.australis.catalog.metadata.DrainEntry;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.catalog.metadata.QueryFailures;
 import org.australis.catalog.metadata.QueryIdentityEntry;
+import org.australis.catalog.metadata.RecordEndEntry;
 import org.australis.catalog.metadata.ReferenceTableEntry;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.catalog.metadata.TableIdentityEntry;
@@ -82,6 +83,12 @@ final class SchemaEditor {
         int failureCount = 0;
         for (QueryEntry version : draft.getSnapshot().get(QueryEntry.KIND, name).listVersions(draft.getSnapshot())) {
             failureCount += draft.deleteFailures(version);
+            RecordEndEntry recordEnd = RecordEndEntry.find(draft.getSnapshot(), version);
+            if (recordEnd != null && recordEnd.end() < recordEnd.maxEnd()) {
+                draft.putEntry(
+                        RecordEndEntry.KIND, RecordEndEntry.formatName(version), recordEnd.withEnd(recordEnd.maxEnd()));
+                failureCount++;
+            }
             // A repair that has failed stays, so that it is not repeated.
             for (QueryEntry repair : version.listRepairs(draft.getSnapshot())) {
                 if (repair.dropped()) {
@@ -107,6 +114,11 @@ final class SchemaEditor {
             return "dropped query " + drop.name() + " and purged its record";
         }
         for (QueryEntry version : versions) {
+            // A replaced version runs on to its boundary, so that the record has no gap before the next one.
+            if (version.id() != query.id()
+                    && QueryFailures.read(draft.getSnapshot(), version).findQueryFailure() == null) {
+                continue;
+            }
             if (!version.dropped()) {
                 DrainEntry drain = new DrainEntry(
                         version.id(),

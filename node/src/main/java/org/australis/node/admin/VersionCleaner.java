@@ -92,7 +92,9 @@ public final class VersionCleaner {
                     RecordEndEntry.formatName(version),
                     RecordEndEntry.create(snapshot, version, Timestamps.END));
         }
-        if (outputs.stream().anyMatch(output -> output.retainedFrom() > version.computeRecordStart())) {
+        // A subscriber's lease may reach only one replica.
+        if (!outputs.isEmpty()
+                && outputs.stream().allMatch(output -> output.retainedFrom() > version.computeRecordStart())) {
             version.listVersions(snapshot).stream()
                     .filter(earlier -> earlier.id() < version.id())
                     .forEach(earlier -> VersionEntries.deleteVersion(snapshot, earlier, transaction::delete));
