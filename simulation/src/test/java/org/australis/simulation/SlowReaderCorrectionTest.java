@@ -12,6 +12,7 @@ import org.australis.core.AustralisException;
 import org.australis.simulation.ScriptedCluster.Reading;
 import org.australis.transport.Endpoint;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowReaderCorrectionTest {
     private static final int ROWS_PER_SECOND = 4_000;
@@ -20,8 +21,18 @@ class SlowReaderCorrectionTest {
 
     @Test
     void liveRowsDoNotWaitUntilTheReaderHasReadACorrection() {
+        assertFreshCorrection(0);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N101", withExceptions = AssertionError.class)
+    void liveRowsDoNotWaitBehindACorrectionInTheReadersSocketBuffer() {
+        assertFreshCorrection(4 * SECOND);
+    }
+
+    private void assertFreshCorrection(long bufferNanos) {
         script.cluster.executeSql("CREATE QUERY q WITH (max_delay = '3s') AS SELECT amount FROM readings");
-        SlowReader reader = new SlowReader(script.cluster.createClient("reader", "r1"));
+        SlowReader reader = new SlowReader(script.cluster.createClient("reader", "r1"), bufferNanos);
         script.commitSegment(2, 0, 1);
         IntStream.range(0, 60).forEach(this::sendSecond);
 
@@ -44,14 +55,17 @@ class SlowReaderCorrectionTest {
         script.world.runFor(SECOND);
     }
 
-    /** Reads at eight times the rate of the input. */
+    /** Reads at eight times the rate of the input, from a buffer that holds {@code bufferNanos} of its work. */
     private static final class SlowReader implements QueryListener {
         private final Endpoint endpoint;
         private final QuerySubscription subscription;
+        private final long bufferNanos;
+        private long idleNanos = Long.MIN_VALUE;
         private long deliveredEnd;
         private long stableFrontier;
 
-        SlowReader(Endpoint endpoint) {
+        SlowReader(Endpoint endpoint, long bufferNanos) {
+            this.bufferNanos = bufferNanos;
             this.endpoint = endpoint;
             subscription = new QuerySubscription(endpoint, "q", BEGINNING, this);
         }
@@ -72,9 +86,14 @@ class SlowReaderCorrectionTest {
         }
 
         private void processRows(long end, int rowCount) {
-            deliveredEnd = Math.max(deliveredEnd, end);
-            subscription.pause();
-            endpoint.scheduler().schedule(rowCount * SECOND / (8 * ROWS_PER_SECOND), subscription::resume);
+            long now = endpoint.monotonicNanos();
+            long startNanos = bufferNanos == 0 ? now : Math.max(idleNanos, now);
+            idleNanos = startNanos + rowCount * SECOND / (8 * ROWS_PER_SECOND);
+            endpoint.scheduler().schedule(startNanos - now, () -> deliveredEnd = Math.max(deliveredEnd, end));
+            if (idleNanos - now >= bufferNanos) {
+                subscription.pause();
+                endpoint.scheduler().schedule(idleNanos - now - bufferNanos, subscription::resume);
+            }
         }
     }
 }
