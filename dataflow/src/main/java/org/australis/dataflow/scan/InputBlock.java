@@ -23,6 +23,10 @@ final class InputBlock implements FragmentInput {
         rows = input.readBacklog(from, span.to()).thenCompose(scheduler::offloadInBackground);
     }
 
+    long getEnd() {
+        return span.to();
+    }
+
     CompletableFuture<Batch> getRows() {
         return rows;
     }

@@ -6,7 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.australis.core.io.Capacities;
 import org.australis.core.io.Futures;
@@ -18,13 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs the steps of {@link ScanRecomputation}s outside the event loop, so a redo uses idle cores. The step that is
  * earliest in event time runs first, and the others are at most one block ahead of it. So the recomputations move through
- * the log together, and each block is read and decoded once.
+ * the log together, and each block is read and decoded once. Groups that are too far apart for that take turns, so a backfill does not starve a correction.
  */
 final class RecomputationQueue {
     /** Enough to keep the threads busy between two turns of the loop, and few enough to end soon after the gate closes. */
     private static final int MAX_RUNNING_STEP_COUNT = 24;
 
     private static final int HEAP_BYTES_PER_CACHE_BYTE = 32;
+
+    private static final int TURN_BLOCK_COUNT = 2;
+    /** A recomputation waits for another that is up to this many blocks behind it, to share the blocks that follow. */
+    private static final int MAX_GROUP_BLOCK_COUNT = 32;
 
     private record Entry(ScanRecomputation recomputation, long position, long sequence) {}
 
@@ -35,8 +40,8 @@ final class RecomputationQueue {
     /** For each scan that has a running step, the recomputations that may need no step after it. */
     private final Map<RunningScan, List<Entry>> waitersByScan = new HashMap<>();
 
-    private final PriorityQueue<Entry> entries =
-            new PriorityQueue<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
+    private final TreeSet<Entry> entries =
+            new TreeSet<>(Comparator.comparingLong(Entry::position).thenComparingLong(Entry::sequence));
     /** The number of running steps of each block, oldest block first. */
     private final LinkedHashMap<InputBlock, Integer> stepCounts = new LinkedHashMap<>();
 
@@ -47,6 +52,12 @@ final class RecomputationQueue {
 
     /** The steps that wait until other recomputations have released memory. */
     private final List<Entry> deferredEntries = new ArrayList<>();
+
+    /** The steps from this position on have the current turn. */
+    private long turnFrom = Timestamps.BEGINNING;
+
+    private long nextTurnFrom;
+    private int turnBlockCount;
 
     private long nextSequence;
     private int runningStepCount;
@@ -91,7 +102,8 @@ final class RecomputationQueue {
 
     private void dispatchNextStep() {
         dispatchScheduled = false;
-        Entry entry = entries.remove();
+        Entry entry = Objects.requireNonNullElse(findFirstEntryFrom(turnFrom), entries.getFirst());
+        entries.remove(entry);
         try {
             List<Entry> waiters = waitersByScan.get(entry.recomputation().getScan());
             if (waiters != null) {
@@ -104,6 +116,22 @@ final class RecomputationQueue {
             entry.recomputation().onFailure(Futures.unwrapError(exception));
         }
         scheduleDispatch();
+    }
+
+    private @Nullable Entry findFirstEntryFrom(long position) {
+        return entries.isEmpty()
+                ? null
+                : entries.ceiling(new Entry(entries.getFirst().recomputation(), position, -1));
+    }
+
+    /** Starts the turn of the next group, or of the first. Returns whether the step at {@code position} must be queued again. */
+    private boolean startNextTurn(long position) {
+        long previousFrom = turnFrom;
+        turnBlockCount = 0;
+        turnFrom = position < nextTurnFrom && findFirstEntryFrom(nextTurnFrom) == null
+                ? Timestamps.BEGINNING
+                : nextTurnFrom;
+        return turnFrom != previousFrom && !entries.isEmpty();
     }
 
     /** Returns false if the step must wait for running work, whose end dispatches again. */
@@ -170,6 +198,10 @@ final class RecomputationQueue {
             }
         }
         stepCounts.values().removeIf(count -> count == 0);
+        if (turnBlockCount >= TURN_BLOCK_COUNT && startNextTurn(position)) {
+            scheduleDispatch();
+            return null;
+        }
         // Only the successor of a running block is read ahead, so a recomputation that is behind catches up.
         if (!stepCounts.keySet().stream().allMatch(block -> block.contains(input, position - 1))) {
             return null;
@@ -184,6 +216,8 @@ final class RecomputationQueue {
         indexPrefetch = null;
         InputBlock block = new InputBlock(scheduler, input, position, stableEnd, blockRowCount);
         stepCounts.put(block, 0);
+        turnBlockCount++;
+        nextTurnFrom = (long) (block.getEnd() + MAX_GROUP_BLOCK_COUNT * ((double) block.getEnd() - position));
         Futures.addCallbacks(block.getRows(), _ -> scheduleDispatch(), _ -> scheduleDispatch());
         return block;
     }
