@@ -12,6 +12,7 @@ import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.exchange.TransferTimeout;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.feed.FeedMessage;
@@ -42,6 +43,7 @@ final class OutputRepairer {
 
     private final Endpoint endpoint;
     private final FragmentId id;
+    private final TransferTimeout timeout;
     private final List<Feed> outputs;
     private final Supplier<List<String>> peerSupplier;
     private final DeployedQuery query;
@@ -62,17 +64,20 @@ final class OutputRepairer {
             LostRecordHandler lostRecordHandler) {
         this.endpoint = endpoint;
         this.id = id;
+        timeout = new TransferTimeout(endpoint);
         this.outputs = outputs;
         this.peerSupplier = peerSupplier;
         this.query = query;
         this.lostRecordHandler = lostRecordHandler;
     }
 
-    /** Abandons a fetch that cannot connect, and starts one that is due. */
+    /** Abandons a fetch that cannot connect or is silent, and starts one that is due. */
     void poll() {
         long now = endpoint.monotonicNanos();
         if (fetch != null) {
-            if (!fetch.session.isOpen() && now >= nextAttemptNanos + ReplicaDownload.CONNECT_TIMEOUT_NANOS) {
+            if (fetch.session.isOpen()
+                    ? timeout.tryExpire()
+                    : now >= nextAttemptNanos + ReplicaDownload.CONNECT_TIMEOUT_NANOS) {
                 fetch.finish();
             }
         } else if (now >= nextAttemptNanos) {
@@ -216,6 +221,7 @@ final class OutputRepairer {
             this.source = source;
             this.span = span;
             position = span.from();
+            timeout.recordActivity();
             session = endpoint.messenger().connect(source.node(), Service.FEED, TrafficClass.BULK, this);
         }
 
@@ -227,6 +233,7 @@ final class OutputRepairer {
 
         @Override
         public void onMessage(Session sender, WireReader reader) {
+            timeout.recordActivity();
             switch (FeedMessage.read(reader)) {
                 case FeedMessage.Data data
                 when data.segment().isStable() && data.segment().from() == position -> addSegment(data.segment());

@@ -5,6 +5,7 @@ import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.core.wire.WireReader;
 import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.exchange.TransferTimeout;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedMessage;
 import org.australis.transport.Endpoint;
@@ -35,12 +36,20 @@ final class ReplicaDownload implements SessionHandler {
     private final ReplicaUpload.Request request;
     private final long startNanos;
     private final Session session;
+    private final TransferTimeout timeout;
     private final WireWriter checkpointBytes = WireWriter.createChunked(0);
     private State state = State.RUNNING;
     private @Nullable Checkpoint checkpoint;
     private int outputIndex;
 
-    ReplicaDownload(Endpoint endpoint, StageReplica replica, String peerName, ReplicaUpload.Request request) {
+    ReplicaDownload(
+            Endpoint endpoint,
+            StageReplica replica,
+            String peerName,
+            ReplicaUpload.Request request,
+            TransferTimeout timeout) {
+        this.timeout = timeout;
+        timeout.recordActivity();
         this.endpoint = endpoint;
         this.replica = replica;
         this.request = request;
@@ -51,8 +60,9 @@ final class ReplicaDownload implements SessionHandler {
 
     State pollState() {
         if (state == State.RUNNING
-                && !session.isOpen()
-                && endpoint.monotonicNanos() - startNanos > CONNECT_TIMEOUT_NANOS) {
+                && (session.isOpen()
+                        ? timeout.tryExpire()
+                        : endpoint.monotonicNanos() - startNanos > CONNECT_TIMEOUT_NANOS)) {
             abort();
         }
         return state;
@@ -73,6 +83,7 @@ final class ReplicaDownload implements SessionHandler {
 
     @Override
     public void onMessage(Session source, WireReader message) {
+        timeout.recordActivity();
         try {
             if (checkpoint != null) {
                 acceptOutput(checkpoint, FeedMessage.read(message));

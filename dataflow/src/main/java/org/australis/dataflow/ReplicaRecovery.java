@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
+import org.australis.dataflow.exchange.TransferTimeout;
 import org.australis.dataflow.feed.Feed;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class ReplicaRecovery {
     private final Endpoint endpoint;
     private final DeployedQuery query;
     private final FragmentId id;
+    private final TransferTimeout timeout;
     /** How many more peers must answer before an empty replica stops asking. */
     private int remainingPeerCount;
 
@@ -35,6 +37,7 @@ final class ReplicaRecovery {
         this.endpoint = endpoint;
         this.query = query;
         this.id = id;
+        timeout = new TransferTimeout(endpoint);
         remainingPeerCount = hasCheckpoint ? 0 : listPeers().size();
     }
 
@@ -69,7 +72,8 @@ final class ReplicaRecovery {
                         endpoint,
                         replica,
                         downloadPeer,
-                        new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds));
+                        new ReplicaUpload.Request(id, cursor, redoPeer == null, outputEnds),
+                        timeout);
             }
         }
     }

@@ -39,6 +39,10 @@ final class BacklogFetcher implements SessionHandler {
 
     private long unverifiedEnd = Timestamps.BEGINNING;
     private @Nullable Upstream source;
+    /** The last replica whose fetch has timed out. It is asked only for what no other has. */
+    private @Nullable Upstream silentSource;
+
+    private final TransferTimeout timeout;
     private @Nullable Upstream followed;
     private @Nullable Session session;
     private FeedRequest.@Nullable Fetch request;
@@ -55,6 +59,7 @@ final class BacklogFetcher implements SessionHandler {
         this.endpoint = endpoint;
         this.feedId = feedId;
         this.feed = feed;
+        timeout = new TransferTimeout(endpoint);
         lastStableFrontier = feed.getStableFrontier();
         createdNanos = endpoint.monotonicNanos();
         lastStableAdvanceNanos = createdNanos;
@@ -112,7 +117,7 @@ final class BacklogFetcher implements SessionHandler {
         }
         for (int index = 0; index < upstreams.size() && request == null; index++) {
             Upstream upstream = upstreams.get(index);
-            if (upstream.getStableFrontier() > from && isUsable(upstream)) {
+            if (hasStableBacklog(upstream) && !(upstream.equals(silentSource) && hasOtherSource(upstreams, upstream))) {
                 startFetch(upstream, from, Math.min(upstream.getStableFrontier(), feed.findEarlyStableStart()));
                 isTentativeFetch = false;
             }
@@ -125,6 +130,10 @@ final class BacklogFetcher implements SessionHandler {
         if (source != null
                 && (!source.isResponsive(SILENCE_TIMEOUT_NANOS)
                         || (request == null && now - lastActivityNanos > IDLE_TIMEOUT_NANOS))) {
+            close();
+        }
+        if (source != null && request != null && hasOtherSource(stableSources, source) && timeout.tryExpire()) {
+            silentSource = source;
             close();
         }
         if (feed.getStableFrontier() > lastStableFrontier) {
@@ -171,6 +180,14 @@ final class BacklogFetcher implements SessionHandler {
         }
     }
 
+    private boolean hasOtherSource(List<Upstream> upstreams, Upstream excluded) {
+        return upstreams.stream().anyMatch(upstream -> !upstream.equals(excluded) && hasStableBacklog(upstream));
+    }
+
+    private boolean hasStableBacklog(Upstream upstream) {
+        return upstream.getStableFrontier() > feed.getStableFrontier() && isUsable(upstream);
+    }
+
     private static boolean isUsable(Upstream upstream) {
         return upstream.acceptsFetch() && upstream.isResponsive(SILENCE_TIMEOUT_NANOS);
     }
@@ -180,6 +197,7 @@ final class BacklogFetcher implements SessionHandler {
             close();
         }
         source = upstream;
+        timeout.recordActivity();
         request = new FeedRequest.Fetch(feedId, from, to);
         if (session == null) {
             session = endpoint.messenger().connect(upstream.getNodeName(), Service.FEED, TrafficClass.BULK, this);
@@ -208,6 +226,7 @@ final class BacklogFetcher implements SessionHandler {
     @Override
     public void onMessage(Session sender, WireReader reader) {
         lastActivityNanos = endpoint.monotonicNanos();
+        timeout.recordActivity();
         switch (FeedMessage.read(reader)) {
             case FeedMessage.Data data -> {
                 receiver.acceptFetched(Objects.requireNonNull(source), data.segment());
