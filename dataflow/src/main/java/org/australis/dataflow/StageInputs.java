@@ -14,6 +14,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.feed.Lineage;
+import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.lane.ChannelLineage;
 import org.australis.dataflow.lane.FragmentInput;
 import org.australis.dataflow.lane.SUnion;
@@ -112,6 +113,37 @@ final class StageInputs implements FragmentInput {
         if (hadBusyProducer || hasBusyProducer) {
             union.scheduleRefresh();
         }
+        if (hasBusyProducer) {
+            replaceSlowScan();
+        }
+    }
+
+    /** One scan that is behind suggests a slow node, which another ingest member can replace. Several suggest an overload. */
+    private void replaceSlowScan() {
+        List<FeedReceiver> busyReceivers =
+                scanReceivers.stream().filter(FeedReceiver::isProducerBusy).toList();
+        if (busyReceivers.size() == 1
+                && busyReceivers
+                        .getFirst()
+                        .isBehind(query.getEntry().stages().get(id.stage()).deadlineNanos())) {
+            busyReceivers.getFirst().requestReplicaComparison();
+        }
+    }
+
+    /** Returns the producers whose stable output is behind other input, or behind what they have announced. */
+    List<MissingInput> listLateProducers() {
+        long liveFrontier = channels.stream()
+                .filter(channel -> !versionChannels.contains(channel)
+                        && channel.getLiveFrontier() != Timestamps.END
+                        && channel.getReceiver().getNewestOriginNanos() != OriginTimeline.NO_ORIGIN)
+                .mapToLong(InputChannel::getLiveFrontier)
+                .reduce(Timestamps.BEGINNING, Math::max);
+        return MissingInputs.merge(channels.stream()
+                .filter(channel -> channel.getStableFrontier() < liveFrontier
+                        || channel.getReceiver().hasStableBacklog()
+                        || channel.getReceiver().isBehind(query.getEntry().maxDelayNanos()))
+                .map(channel -> channel.describeAbsence().withCause(MissingInput.Cause.BACKLOG))
+                .toList());
     }
 
     @Override

@@ -57,6 +57,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
 
     private final CorrectionEstimator correction = new CorrectionEstimator();
     private final PollPacer pollPacer;
+    private final OutputRecency recency;
     private FragmentProgram program;
     /** The stable lane while there is no fragment. */
     private Lane idleLane;
@@ -91,6 +92,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         this.query = query;
         this.id = id;
         long startNanos = endpoint.monotonicNanos();
+        recency = new OutputRecency(query.getEntry().maxDelayNanos());
         pollPacer = new PollPacer(endpoint.timeouts(), query.getEntry().maxDelayNanos(), startNanos);
         finality = new FrontierFinality(query, id, endpoint.name(), isFirstRun, startNanos);
         step = new QueryPlan.StageInput(false, id.stage());
@@ -260,6 +262,12 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     ClusterStatus.FragmentStatus getStatus() {
         Feed feed = store.getOutputs().getFirst();
         FeedState state = fragment == null || !stalledOn.isEmpty() ? FeedState.STALLED : fragment.getState();
+        List<MissingInput> missing =
+                stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn);
+        if (state == FeedState.STABLE && inputs != null) {
+            missing = recency.findBacklog(endpoint.monotonicNanos(), inputs, program, getStableFrontier());
+            state = missing.isEmpty() ? FeedState.STABLE : FeedState.CORRECTING;
+        }
         boolean isTrimmed = inputs != null && inputs.isTrimmed();
         return new ClusterStatus.FragmentStatus(
                 id.queryId(),
@@ -275,7 +283,7 @@ final class StageReplica implements FeedProvider, FragmentOutput {
                                 ? checkpoints.getDurableEnd()
                                 : checkpoints.getSavedCursor()),
                 feed.getRetainedFrom(),
-                stalledOn.isEmpty() ? feed.getMissingAtLiveFrontier() : MissingInputs.mergeSilentInput(stalledOn),
+                missing,
                 getStableLane().getStateBytes(),
                 getStableLane().getErrorCount(),
                 isTrimmed ? ClusterStatus.FragmentStatus.TRIMMED_INPUT : failure,
@@ -378,6 +386,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     @Override
     public void emit(EncodedBucket encoded, long originNanos, boolean isRevision) {
         Bucket bucket = encoded.bucket();
+        if (!isRevision) {
+            recency.recordOutput(originNanos);
+        }
         if (originNanos != OriginTimeline.NO_ORIGIN
                 && bucket.to() > getOutputs().getFirst().getLiveFrontier()) {
             pollPacer.recordOutput(endpoint.monotonicNanos());

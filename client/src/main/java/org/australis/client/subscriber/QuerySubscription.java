@@ -16,6 +16,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.dataflow.exchange.FeedReceiver;
 import org.australis.dataflow.feed.Feed;
 import org.australis.dataflow.feed.FeedId;
+import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.dataflow.feed.Overlay;
 import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.admin.AdminMethods;
@@ -64,6 +65,10 @@ public final class QuerySubscription {
     private final NavigableMap<Long, FeedReceiver> successors = new TreeMap<>();
 
     private long connectNanos;
+    /** When a segment without an origin last extended the output. */
+    private long lastBacklogNanos = Long.MIN_VALUE;
+
+    private long outputEnd = Timestamps.BEGINNING;
     private long lastEventNanos;
     private long nextDescribeNanos;
     private boolean hasDeliveredStable;
@@ -279,6 +284,10 @@ public final class QuerySubscription {
         @Override
         public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
             Objects.requireNonNull(sequencer).recordSegment(segment, changedSpans, originNanos);
+            if (originNanos == OriginTimeline.NO_ORIGIN && segment.to() > outputEnd) {
+                lastBacklogNanos = endpoint.monotonicNanos();
+            }
+            outputEnd = Math.max(outputEnd, segment.to());
             if (statusTracker.isStalled()) {
                 updateStall();
             }
@@ -364,6 +373,15 @@ public final class QuerySubscription {
         return successors.isEmpty() ? receiver : successors.lastEntry().getValue();
     }
 
+    /** Returns the receiver of the version that is due to produce the newest output. A later one may still wait for its boundary. */
+    private @Nullable FeedReceiver findLiveReceiver() {
+        FeedReceiver live = receiver;
+        for (FeedReceiver successor : successors.values()) {
+            live = live == null || live.hasReachedSpanEnd() ? successor : live;
+        }
+        return live;
+    }
+
     private boolean isReplacementAnnounced() {
         FeedReceiver latest = findLatestReceiver();
         return latest != null && latest.getSpanEnd() != Timestamps.END;
@@ -411,19 +429,34 @@ public final class QuerySubscription {
     }
 
     private void updateStall() {
-        updateStall(findLatestReceiver());
+        updateStall(findLiveReceiver());
     }
 
     private void updateStall(@Nullable FeedReceiver receiver) {
         if (query != null && receiver != null && feed != null) {
             List<MissingInput> cause = receiver.findStallCause(
                     query.maxDelayNanos(), describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
+            statusTracker.recordBacklog(
+                    receiver.isBehind(query.maxDelayNanos())
+                            ? describeOutput(query, MissingInput.Cause.BACKLOG, feed.getStableFrontier())
+                            : null);
+            if (cause != null && cause.isEmpty() && isOutputOverdue(receiver, query.maxDelayNanos())) {
+                cause = List.of(describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
+            }
             if (cause != null) {
                 long timeoutNanos = Math.max(MIN_STALL_TIMEOUT_NANOS, query.maxDelayNanos() / 2);
                 statusTracker.recordStallCause(
                         cause, Math.max(connectNanos, receiver.getNewestOriginNanos()) + timeoutNanos);
             }
         }
+    }
+
+    /** Returns whether live output has stopped for {@code maxDelayNanos} by the next poll, although no replica has reported a reason. */
+    private boolean isOutputOverdue(FeedReceiver live, long maxDelayNanos) {
+        long timeoutNanos = maxDelayNanos - POLL_PERIOD_NANOS;
+        return live.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN
+                && endpoint.monotonicNanos() - Math.max(live.getNewestOriginNanos(), lastBacklogNanos) > timeoutNanos
+                && !live.isBehind(timeoutNanos);
     }
 
     private void deliverEvents() {

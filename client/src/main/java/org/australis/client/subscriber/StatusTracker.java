@@ -6,6 +6,7 @@ import org.australis.core.io.Clock;
 import org.australis.protocol.feed.FeedState;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.protocol.feed.MissingInputs;
+import org.jspecify.annotations.Nullable;
 
 /** The state machine behind a subscription's status events. */
 final class StatusTracker {
@@ -21,6 +22,7 @@ final class StatusTracker {
     private Phase phase = Phase.FLOWING;
     private QueryEvent.Status status = new QueryEvent.Status(FeedState.STABLE, List.of());
     private List<MissingInput> stalledOn = List.of();
+    private @Nullable MissingInput backlog;
     private long resumptionNanos;
     private long reportNanos;
 
@@ -54,6 +56,11 @@ final class StatusTracker {
         }
     }
 
+    /** Records that the newest output is older than {@code max_delay} although input arrives, or with null that it is not. */
+    void recordBacklog(@Nullable MissingInput newBacklog) {
+        backlog = newBacklog;
+    }
+
     /** Records that the delivered output accounts for the input that was sent by {@code originNanos}. */
     void recordDeliveredOrigin(long originNanos) {
         if (phase == Phase.RESUMING && originNanos > resumptionNanos) {
@@ -65,7 +72,10 @@ final class StatusTracker {
     boolean updateStatus(FeedState outputState, List<MissingInput> outputMissing) {
         QueryEvent.Status previous = status;
         status = switch (clock.monotonicNanos() < reportNanos ? Phase.FLOWING : phase) {
-            case FLOWING -> new QueryEvent.Status(outputState, outputMissing);
+            case FLOWING ->
+                outputState == FeedState.STABLE && backlog != null
+                        ? new QueryEvent.Status(FeedState.CORRECTING, List.of(backlog))
+                        : new QueryEvent.Status(outputState, outputMissing);
             case STALLED -> new QueryEvent.Status(FeedState.STALLED, stalledOn);
             case RESUMING ->
                 new QueryEvent.Status(

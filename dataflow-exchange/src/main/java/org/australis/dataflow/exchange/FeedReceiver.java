@@ -69,7 +69,7 @@ public final class FeedReceiver {
     private final ConfirmationQueue confirmations;
 
     private final ReplicaSelector selector;
-    private final StallDetector stallDetector = new StallDetector();
+    private final StallDetector stallDetector;
     private final RecentVersions recentVersions = new RecentVersions();
 
     private long checkpointTime = Timestamps.BEGINNING;
@@ -88,6 +88,7 @@ public final class FeedReceiver {
         this.feed = feed;
 
         this.listener = listener;
+        stallDetector = new StallDetector(endpoint.monotonicNanos());
         selector = new ReplicaSelector(this, endpoint, feed, mode);
         fetcher = new BacklogFetcher(this, endpoint, feedId, feed);
         confirmations = new ConfirmationQueue(endpoint.environment(), () -> acceptProgress(false));
@@ -148,6 +149,9 @@ public final class FeedReceiver {
             return;
         }
         selector.poll();
+        if (isProducerBusy()) {
+            stallDetector.recordBusyProducer(endpoint.monotonicNanos());
+        }
         pollFollower();
         for (Segment segment :
                 recentVersions.removeDueSegments(selector.getActiveUpstreams(), endpoint.monotonicNanos())) {
@@ -184,6 +188,22 @@ public final class FeedReceiver {
      */
     public @Nullable List<MissingInput> findStallCause(long maxDelayNanos, MissingInput producer) {
         return stallDetector.findCause(endpoint.monotonicNanos(), maxDelayNanos, selector.getUpstreams(), producer);
+    }
+
+    /** Returns whether the producer has input, but none that is newer than {@code maxAgeNanos} has arrived. */
+    public boolean isBehind(long maxAgeNanos) {
+        return stallDetector.isBehind(endpoint.monotonicNanos(), maxAgeNanos);
+    }
+
+    /** Looks for a replica that is not busy. The call has no effect for a while after an earlier one. */
+    public void requestReplicaComparison() {
+        selector.requestComparison();
+    }
+
+    /** Returns whether this version of the query has produced output up to the start of the next, or that one has produced some. */
+    public boolean hasReachedSpanEnd() {
+        return feed.getLiveFrontier() >= spanEnd
+                || selector.getUpstreams().stream().anyMatch(upstream -> upstream.getLiveFrontier() >= spanEnd);
     }
 
     /** Returns when the newest input was sent, or {@link OriginTimeline#NO_ORIGIN}. */
@@ -295,7 +315,7 @@ public final class FeedReceiver {
     }
 
     void acceptLive(Upstream sender, Segment received, long originNanos, boolean isRevision) {
-        stallDetector.recordOrigin(originNanos);
+        stallDetector.recordOrigin(originNanos, endpoint.monotonicNanos());
         Segment segment = clipSegment(received);
         if (segment == null) {
             return;

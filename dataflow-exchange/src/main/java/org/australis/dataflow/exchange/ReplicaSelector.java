@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <tr><td>The newly active replica has delivered a segment<td>Earlier ones go on standby, and later sessions close.
  * </table>
  *
- * <p>Invariant: no session opens because a replica is busy.
+ * <p>Invariant: a session opens because a replica is busy only by {@link #requestComparison}, at intervals that double.
  */
 final class ReplicaSelector {
     private final FeedReceiver receiver;
@@ -36,6 +36,8 @@ final class ReplicaSelector {
     private List<Upstream> activeUpstreams = List.of();
     private int previousAbsentWeight;
     private long comparisonEndNanos = Long.MIN_VALUE;
+    private long nextRequestNanos = Long.MIN_VALUE / 2;
+    private long requestIntervalNanos;
 
     ReplicaSelector(FeedReceiver receiver, Endpoint endpoint, Feed feed, FeedReceiver.Mode mode) {
         this.receiver = receiver;
@@ -105,6 +107,19 @@ final class ReplicaSelector {
                 setActive(upstream, upstream.equals(best));
             }
             connectToFirst(needsComparison(best) ? replicaNames.size() : upstreams.indexOf(best) + 1, false);
+        }
+    }
+
+    /** Puts the other replicas on standby for a comparison. In an overload they are busy too, so the interval doubles while calls continue. */
+    void requestComparison() {
+        long now = endpoint.monotonicNanos();
+        if (now >= nextRequestNanos) {
+            requestIntervalNanos = 2
+                    * (now - nextRequestNanos < requestIntervalNanos
+                            ? requestIntervalNanos
+                            : timeouts.sessionTimeoutNanos());
+            nextRequestNanos = now + requestIntervalNanos;
+            comparisonEndNanos = now + timeouts.sessionTimeoutNanos() / 2;
         }
     }
 

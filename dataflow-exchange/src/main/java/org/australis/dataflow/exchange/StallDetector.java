@@ -1,9 +1,11 @@
 package org.australis.dataflow.exchange;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.feed.OriginTimeline;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,16 +25,35 @@ final class StallDetector {
     private long newestOriginNanos = OriginTimeline.NO_ORIGIN;
     private List<MissingInput> cause = List.of();
     private long lastStallNanos;
+    private long lastBusyNanos = Long.MIN_VALUE / 2;
+    private long lastLatencyNanos;
+    private long lastArrivalNanos;
 
-    void recordOrigin(long originNanos) {
+    StallDetector(long now) {
+        lastArrivalNanos = now;
+    }
+
+    void recordOrigin(long originNanos, long now) {
         if (originNanos > newestOriginNanos) {
             newestOriginNanos = originNanos;
+            lastArrivalNanos = now;
+            lastLatencyNanos = now - originNanos;
             cause = List.of();
         }
     }
 
     long getNewestOriginNanos() {
         return newestOriginNanos;
+    }
+
+    void recordBusyProducer(long now) {
+        lastBusyNanos = now;
+    }
+
+    /** Returns whether the newest input is older than {@code maxAgeNanos}, while a busy producer or a late segment shows that there is newer input. */
+    boolean isBehind(long now, long maxAgeNanos) {
+        long delayNanos = lastLatencyNanos > maxAgeNanos ? Math.max(lastBusyNanos, lastArrivalNanos) : lastBusyNanos;
+        return now - (lastArrivalNanos - lastLatencyNanos) > maxAgeNanos && now - delayNanos < maxAgeNanos;
     }
 
     /** Returns null if no input has arrived yet, and a replica is still being connected to. */
@@ -63,7 +84,7 @@ final class StallDetector {
 
     private List<MissingInput> findCurrentCause(List<Upstream> upstreams, MissingInput producer, boolean isUrgent) {
         long silenceNanos = isUrgent ? URGENT_SILENCE_NANOS : FeedReceiver.HEDGE_SILENCE_NANOS;
-        List<MissingInput> currentCause = List.of(producer);
+        List<MissingInput> reports = new ArrayList<>();
         for (Upstream upstream : upstreams) {
             // The reports of a replica on a slow link are as outdated as its segments.
             if (isUrgent && upstream.getReportAgeNanos() > MAX_REPORT_AGE_NANOS) {
@@ -73,9 +94,9 @@ final class StallDetector {
                 return upstream.getStalledOn();
             }
             if (upstream.isResponsive(silenceNanos) && !upstream.getStalledOn().isEmpty()) {
-                currentCause = upstream.getStalledOn();
+                reports.addAll(upstream.getStalledOn());
             }
         }
-        return currentCause;
+        return reports.isEmpty() ? List.of(producer) : MissingInputs.merge(reports);
     }
 }

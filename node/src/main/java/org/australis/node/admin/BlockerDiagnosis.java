@@ -19,6 +19,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.admin.Blocker;
 import org.australis.protocol.admin.Blocker.Cause;
+import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.NodeStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
 import org.australis.protocol.feed.MissingInput;
@@ -27,10 +28,16 @@ import org.australis.protocol.feed.MissingInput;
 final class BlockerDiagnosis {
     private final CatalogSnapshot snapshot;
     private final List<NodeStatus> nodes;
+    private final List<FragmentStatus> fragments;
     private final Set<String> reachableRegions;
     private final Map<PartitionId, List<StreamStatus>> streamsByPartition;
 
-    BlockerDiagnosis(CatalogSnapshot snapshot, List<NodeStatus> nodes, List<StreamStatus> streams) {
+    BlockerDiagnosis(
+            CatalogSnapshot snapshot,
+            List<NodeStatus> nodes,
+            List<StreamStatus> streams,
+            List<FragmentStatus> fragments) {
+        this.fragments = fragments;
         this.snapshot = snapshot;
         this.nodes = nodes;
         reachableRegions = nodes.stream()
@@ -80,6 +87,7 @@ final class BlockerDiagnosis {
                         .or(() -> diagnoseSyncs(input, query))
                         .or(() -> diagnoseNodes(input, listReplicas(query, _ -> true)))
                         .or(() -> HoleDiagnosis.findBlocker(input, streamsByPartition))
+                        .or(() -> diagnoseSuspendedOutput(input, query))
                         .orElseGet(() -> createDefaultBlocker(input)));
             }
         }
@@ -95,7 +103,7 @@ final class BlockerDiagnosis {
         for (StreamStatus stream :
                 streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of())) {
             String site = stream.site().isEmpty() ? stream.name() : stream.site();
-            if (stream.liveFrontier() < expectedFrontier
+            if ((stream.liveFrontier() < expectedFrontier || !stream.sourceConnected())
                     && input.sites().contains(site)
                     && !clocks.explainsStream(stream)) {
                 sitesByCause
@@ -134,6 +142,22 @@ final class BlockerDiagnosis {
                         "a sync takes " + syncNanos / Timestamps.MILLISECOND + " ms on an ingest member"));
     }
 
+    /** A replica that names its own fragment as absent receives input, but withholds its output. */
+    private Optional<Blocker> diagnoseSuspendedOutput(MissingInput input, QueryEntry query) {
+        return fragments.stream()
+                .filter(fragment -> fragment.queryId() == query.id()
+                        && MissingInput.ofFragment(
+                                        input.cause(), query.name(), fragment.stage(), fragment.partition(), 0)
+                                .fragment()
+                                .equals(input.fragment())
+                        && fragment.missing().stream()
+                                .anyMatch(entry -> entry.fragment().equals(input.fragment())))
+                .filter(_ -> input.cause() == MissingInput.Cause.ABSENT)
+                .findFirst()
+                .map(_ -> new Blocker(
+                        input, Cause.RECOVERY, "the fragment has no output until it has rebuilt its state"));
+    }
+
     private Optional<Blocker> diagnoseNodes(MissingInput input, List<String> nodeNames) {
         List<NodeStatus> suspects =
                 nodes.stream().filter(node -> nodeNames.contains(node.name())).toList();
@@ -163,6 +187,9 @@ final class BlockerDiagnosis {
     }
 
     private static Blocker createDefaultBlocker(MissingInput input) {
+        if (input.region().isEmpty() && input.fragment().isEmpty()) {
+            return new Blocker(input, Cause.SOURCE_DOWN, "the table has no stream that the query reads");
+        }
         return switch (input.cause()) {
             case BACKLOG -> new Blocker(input, Cause.RECOVERY, "the backlog is being transferred or processed");
             case UNCOMMITTED -> new Blocker(input, Cause.RECOVERY, "the ingest members have not committed it yet");

@@ -1,7 +1,6 @@
 package org.australis.node.admin;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -26,10 +25,7 @@ import org.australis.protocol.admin.AdminMethods.NameRequest;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.NodeStatus;
-import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.australis.protocol.admin.ClusterStatus.StreamStatus;
-import org.australis.protocol.feed.FeedState;
-import org.australis.protocol.feed.MissingInput;
 import org.australis.transport.Endpoint;
 
 /** Serves GET_STATUS by asking every node, so it shows what is reachable from this side of a split. */
@@ -136,7 +132,9 @@ public final class StatusService {
                     snapshot,
                     query.listVersions(snapshot).size() == 1 ? query.id() : 0,
                     List.of(query),
-                    query.plan().scans().stream()
+                    query.listVersions(snapshot).stream()
+                            .filter(version -> version.id() == query.id() || !version.dropped())
+                            .flatMap(version -> version.plan().scans().stream())
                             .map(QueryPlan.Scan::table)
                             .distinct()
                             .toList());
@@ -174,7 +172,7 @@ public final class StatusService {
         return nodes.thenCombine(streamsByTable, (nodeStatuses, tableStatuses) -> {
             List<StreamStatus> streamStatuses =
                     tableStatuses.stream().flatMap(List::stream).toList();
-            BlockerDiagnosis diagnosis = new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses);
+            BlockerDiagnosis diagnosis = new BlockerDiagnosis(snapshot, nodeStatuses, streamStatuses, fragments);
             RegionTopology topology = new RegionTopology(endpoint.config(), catalog);
             return new ClusterStatus(
                     catalog.isAvailable() && topology.isMeasured(),
@@ -183,11 +181,8 @@ public final class StatusService {
                     listLinks(topology),
                     streamStatuses,
                     queries.stream()
-                            .map(query -> summarizeQuery(
-                                    query,
-                                    RecordFrontier.computeFrontier(query.listVersions(snapshot), fragments),
-                                    fragments,
-                                    diagnosis))
+                            .map(query ->
+                                    QuerySummary.summarizeQuery(query.listVersions(snapshot), fragments, diagnosis))
                             .toList());
         });
     }
@@ -199,48 +194,5 @@ public final class StatusService {
                         .map(second ->
                                 new ClusterStatus.RegionLink(first, second, topology.getRoundTripNanos(first, second))))
                 .toList();
-    }
-
-    private static QueryStatus summarizeQuery(
-            QueryEntry query, RecordFrontier frontier, List<FragmentStatus> allFragments, BlockerDiagnosis diagnosis) {
-        List<FragmentStatus> fragments = allFragments.stream()
-                .filter(fragment -> fragment.queryId() == query.id())
-                .sorted(Comparator.comparingInt(FragmentStatus::stage)
-                        .thenComparingInt(FragmentStatus::partition)
-                        .thenComparing(FragmentStatus::node))
-                .toList();
-        int outputStage = query.stages().size() - 1;
-        List<MissingInput> missingOutput = List.of(
-                MissingInput.ofFragment(MissingInput.Cause.ABSENT, query.name(), outputStage, 0, query.start()));
-        List<ClusterStatus.StageStatus> stages = query.stages().stream()
-                .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
-                .toList();
-        return fragments.stream()
-                .filter(fragment -> fragment.stage() == outputStage)
-                .max(Comparator.comparing((FragmentStatus fragment) -> fragment.state() != FeedState.STALLED)
-                        .thenComparingLong(FragmentStatus::stableFrontier)
-                        .thenComparingLong(FragmentStatus::liveFrontier))
-                .map(output -> new QueryStatus(
-                        query.name(),
-                        output.state(),
-                        query.maxDelayNanos(),
-                        frontier.time(),
-                        frontier.isKnown(),
-                        output.liveFrontier(),
-                        output.missing(),
-                        diagnosis.listBlockers(query, output.missing(), output.liveFrontier()),
-                        stages,
-                        fragments))
-                .orElse(new QueryStatus(
-                        query.name(),
-                        FeedState.STALLED,
-                        query.maxDelayNanos(),
-                        frontier.time(),
-                        frontier.isKnown(),
-                        query.start(),
-                        missingOutput,
-                        diagnosis.listBlockers(query, missingOutput, query.start()),
-                        stages,
-                        fragments));
     }
 }
