@@ -15,12 +15,16 @@ import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
 import org.australis.protocol.feed.FeedState;
 import org.australis.simulation.history.SubscriberHistory;
+import org.australis.simulation.random.FaultKind;
+import org.australis.simulation.random.RandomSimulation;
 import org.australis.simulation.workload.QuerySpec;
 import org.australis.simulation.workload.QueryTemplate;
 import org.australis.simulation.workload.Topology;
 import org.australis.testkit.SimulatedProcess;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query is reported as stable only while its output is complete and current. */
 class QueryStatusTest {
@@ -64,7 +68,8 @@ class QueryStatusTest {
 
     @Test
     void replicaThatRestartsInASplitIsNeverStable() {
-        Simulation simulation = startSimulation("r1,r3");
+        Simulation simulation = new Simulation(
+                1, new Topology(3, 1, 1), List.of(QuerySpec.of(QueryTemplate.ALL_EVENTS, "regions = 'r1,r3'")));
         simulation.runFor(12 * SECOND);
         simulation.getNetwork().isolate("r3");
         simulation.runFor(10 * SECOND);
@@ -77,6 +82,7 @@ class QueryStatusTest {
         AdminClient admin = new AdminClient(simulation.getCluster().createClient("operator", "r3"));
         node.kill();
         node.restart();
+        simulation.runFor(SECOND / 5);
         List<CompletableFuture<ClusterStatus>> statuses = new ArrayList<>();
         for (int index = 0; index < 8; index++) {
             statuses.add(admin.getStatus(NAME));
@@ -103,6 +109,13 @@ class QueryStatusTest {
         cluster.executeSql("CREATE STREAM 's' INTO t WITH (region = 'r1')");
         world.runFor(5 * SECOND);
         assertThat(getStatus(cluster).blockers()).extracting(Blocker::cause).containsExactly(Blocker.Cause.SOURCE_DOWN);
+    }
+
+    /** In these seeds, overlapping faults delay every replica's report of the stall beyond {@code max_delay}. */
+    @ParameterizedTest
+    @ValueSource(longs = {8810784, 8811038, 8810304})
+    void subscriberReportsAStallByItself(long seed) {
+        new RandomSimulation(seed, FaultKind.ALL, true).run();
     }
 
     private static Simulation startSimulation(String regions) {

@@ -18,6 +18,7 @@ import org.australis.dataflow.feed.Segment;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.testkit.SimulatedWorld;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A segment is written as its span, its absent sites as letters, and the values of its rows, which are at its start. */
 class VersionMergerTest {
@@ -66,6 +67,15 @@ class VersionMergerTest {
         mergeRevision(0, 10, "a", 1, 1);
         assertThat(mergeRevision(0, 10, "b", 1)).isEmpty();
         assertThat(mergeRevision(0, 10, "c", 1, 1, 1)).containsExactly(new Span(0, 10));
+    }
+
+    /** Two replicas lack different parts of site a. The value is a count, so the second has less of its input. */
+    @Test
+    @ExpectedToFail(value = "K12", withExceptions = AssertionError.class)
+    void versionWithLessInputOfTheSameSiteRemovesNoRow() {
+        mergeRevision(0, 10, "a", 5);
+        mergeRevision(0, 10, "a", 3);
+        assertThat(formatVersions().getFirst()).contains("a[5]");
     }
 
     @Test
