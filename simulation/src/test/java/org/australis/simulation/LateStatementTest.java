@@ -8,8 +8,12 @@ import static org.australis.simulation.ScriptedCluster.READINGS;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.australis.catalog.metadata.QueryEntry;
 import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replaces or drops a query after a backlog, a restart or a pending replacement. */
 class LateStatementTest extends FailingQueryFixture {
@@ -35,6 +39,38 @@ class LateStatementTest extends FailingQueryFixture {
 
         assertThatThrownBy(() -> script.cluster.executeSql(REPLACEMENT))
                 .hasMessageContaining("accept the gap with start");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void replacementAfterARestartContinuesAtThePartitionThatFailsFirst(int delayedPartition) {
+        script.createQuery("q", "parallelism = 2, regions = 'r2,r3'", PAIRS + " AND a.amount = b.amount");
+        sendSeconds(3);
+        List<SimulatedProcess> delayedNodes =
+                script.cluster.getCatalog().get(QueryEntry.KIND, "q").listReplicas(0, delayedPartition).stream()
+                        .map(script.world::getProcess)
+                        .toList();
+        delayedNodes.forEach(SimulatedProcess::pause);
+        nextSecond = 7;
+        script.commitSegment(
+                1,
+                3,
+                7,
+                IntStream.range(0, 4 * BURST_ROW_COUNT)
+                        .map(row -> row / BURST_ROW_COUNT)
+                        .mapToObj(key -> new Reading(3 + key, key))
+                        .toArray(Reading[]::new));
+        script.world.runFor(10 * SECOND);
+        for (SimulatedProcess node : delayedNodes) {
+            node.resume();
+            node.delayBackground(10 * SECOND);
+        }
+        script.world.runFor(20 * SECOND);
+        script.restartNodes();
+        script.world.runFor(10 * SECOND);
+        script.cluster.executeSql(REPLACEMENT);
+
+        assertThat(readCompleteRecord()).hasSize(3 + 4 * BURST_ROW_COUNT);
     }
 
     @Test

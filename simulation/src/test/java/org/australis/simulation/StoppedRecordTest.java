@@ -14,7 +14,6 @@ import org.australis.simulation.workload.Row;
 import org.australis.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The delivered stable rows of a query stay in its record after it has failed, or has been replaced or dropped. */
@@ -162,8 +161,8 @@ class StoppedRecordTest extends FailingQueryFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, false", "1, false", "2, false", "3, false", "0, true", "1, true", "2, true", "3, true"})
-    void replacementContinuesAtThePartitionThatFailsFirst(int firstKey, boolean restartsNodes) {
+    @ValueSource(ints = {0, 1, 2, 3})
+    void replacementContinuesAtThePartitionThatFailsFirst(int firstKey) {
         script.createQuery("q", "parallelism = 2", PAIRS + " AND a.amount = b.amount");
         sendSeconds(3);
         nextSecond = 7;
@@ -176,10 +175,6 @@ class StoppedRecordTest extends FailingQueryFixture {
                         .mapToObj(index -> new Reading(3 + index, (firstKey + index) % 4))
                         .toArray(Reading[]::new));
         script.world.runFor(5 * SECOND);
-        if (restartsNodes) {
-            script.restartNodes();
-            script.world.runFor(10 * SECOND);
-        }
         script.cluster.executeSql(REPLACEMENT);
 
         assertThat(readCompleteRecord()).hasSize(3 + 4 * BURST_ROW_COUNT);
