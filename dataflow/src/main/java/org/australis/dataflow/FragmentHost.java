@@ -26,6 +26,7 @@ import org.australis.dataflow.deployment.FragmentFailures;
 import org.australis.dataflow.feed.FeedId;
 import org.australis.dataflow.lane.StepResources;
 import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.scan.ScanErrors;
 import org.australis.dataflow.scan.ScanHost;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.LocalPartitions;
@@ -116,6 +117,10 @@ public final class FragmentHost {
                 .toList();
     }
 
+    public List<ScanErrors> listScanErrors() {
+        return scans.listErrors();
+    }
+
     public WorkMeter getWorkMeter() {
         return resources.meter();
     }
@@ -194,6 +199,7 @@ public final class FragmentHost {
         }
         queries.keySet().retainAll(queryIds);
         consumerCheckpoints.retainQueries(queryIds);
+        scans.retainErrorCounts(queryIds);
         scans.retainQueries(uninterruptedIds::contains);
         failures.applyCatalog(queries, assignedFragments);
         firstRuns.applyAssignments(assignedFragments);

@@ -19,6 +19,7 @@ import org.australis.core.config.ClusterConfig;
 import org.australis.core.storage.FileFormats;
 import org.australis.dataflow.FragmentHost;
 import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.scan.ScanErrors;
 import org.australis.ingest.IngestService;
 import org.australis.ingest.StreamAdministration;
 import org.australis.node.admin.AdminService;
@@ -134,6 +135,10 @@ public final class ClusterNode {
 
     private String describeCatalogProblem(@Nullable CatalogVoter voter) {
         return voter == null || !catalog.getDivergence().isEmpty() ? catalog.getDivergence() : voter.describeWait();
+    }
+
+    public List<ScanErrors> listScanErrors() {
+        return fragments.listScanErrors();
     }
 
     public List<WorkMeter.Total> listWorkTotals() {

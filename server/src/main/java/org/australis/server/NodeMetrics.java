@@ -28,6 +28,7 @@ import java.util.stream.Collectors;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.lane.WorkMeter;
+import org.australis.dataflow.scan.ScanErrors;
 import org.australis.node.ClusterNode;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.runtime.LoopQueue;
@@ -76,6 +77,7 @@ final class NodeMetrics {
         metrics.addAll(
                 collectFragmentMetrics(process.compute(this::listReplicas).join()));
         metrics.addAll(process.compute(this::collectQueueMetrics).join());
+        metrics.add(process.compute(this::collectScanErrors).join());
         List<WorkMeter.Total> totals = process.compute(node::listWorkTotals).join();
         metrics.add(createWorkCounter("australis_steps", "Steps of lanes.", totals, WorkMeter.Total::stepCount));
         metrics.add(
@@ -174,6 +176,24 @@ final class NodeMetrics {
                                 "partition", String.valueOf(status.partition())),
                         status))
                 .toList();
+    }
+
+    /** Runs on the event loop. */
+    private MetricSnapshot collectScanErrors() {
+        List<ScanErrors> errors = node.listScanErrors();
+        CounterSnapshot.Builder counter = CounterSnapshot.builder()
+                .name("australis_scan_expression_errors")
+                .help("Evaluations in scans that failed and yielded NULL.");
+        for (QueryEntry query : node.getCatalog().getSnapshot().list(QueryEntry.KIND)) {
+            long errorCount = ScanErrors.countErrors(errors, query.id());
+            if (errorCount > 0 && !query.dropped()) {
+                counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                        .labels(Labels.of("query", query.name()))
+                        .value((double) errorCount)
+                        .build());
+            }
+        }
+        return counter.build();
     }
 
     private static List<MetricSnapshot> collectFragmentMetrics(List<Replica> replicas) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class HttpApiTest {
@@ -68,6 +69,32 @@ class HttpApiTest {
         String resumed = send(createRequest("n1", "/v1/queries/a_bright/events?from=2027-01-01T01:00:01+01:00"))
                 .body();
         assertThat(listStableValues(parseLines(resumed))).containsExactly("{\"stream_id\":7,\"snr\":20.0}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsFailedExpressionsOfAScan(boolean isBacklog) throws Exception {
+        String table = "errors_" + isBacklog;
+        createTableAndQuery(table);
+        String createQuery = "CREATE QUERY $_q WITH (start = 'earliest') AS SELECT 1 / (snr - 3) AS quotient FROM $"
+                .replace("$", table);
+        if (!isBacklog) {
+            post("/v1/sql", createQuery);
+        }
+        post("/v1/tables/" + table + "/segments", FIRST_SEGMENT);
+        post("/v1/tables/" + table + "/segments", LAST_SEGMENT);
+        if (isBacklog) {
+            post("/v1/sql", createQuery);
+        }
+        assertThat(send(createRequest("n0", "/v1/queries/" + table + "_q/events"))
+                        .body())
+                .contains("\"quotient\":null");
+
+        StringBuilder metrics = new StringBuilder();
+        for (String node : List.of("n0", "n1", "n2")) {
+            metrics.append(send(createRequest(node, "/metrics")).body());
+        }
+        assertThat(metrics).contains("australis_scan_expression_errors_total{query=\"" + table + "_q\"}");
     }
 
     @Test

@@ -356,10 +356,12 @@ public final class Fragment {
         private final Work work;
         private final Lane lane;
         private final long originNanos;
+        private final long previousErrorCount;
 
         LaneListener(Work work, Lane lane) {
             this.work = work;
             this.lane = lane;
+            previousErrorCount = lane.getErrorCount();
             originNanos = timeline.findOrigin(lane.getOutputFrontier());
         }
 
@@ -390,6 +392,7 @@ public final class Fragment {
                 return;
             }
             if (bucket != null) {
+                output.recordErrors(bucket.segments().getFirst(), lane.getErrorCount() - previousErrorCount);
                 output.emit(
                         bucket,
                         work == Work.REVISION

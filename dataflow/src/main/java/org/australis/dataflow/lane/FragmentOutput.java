@@ -1,6 +1,7 @@
 package org.australis.dataflow.lane;
 
 import org.australis.core.time.Span;
+import org.australis.dataflow.feed.Segment;
 
 /** Receives the results of a {@link Fragment} on the event loop. */
 public interface FragmentOutput {
@@ -21,6 +22,9 @@ public interface FragmentOutput {
 
     /** Under {@link Fragment.Backlog#SKIP}, announces that the output before {@code frontier} can be computed as stable. */
     default void announceSkippedBacklog(long frontier) {}
+
+    /** Reports how many expression evaluations failed in the step that computed {@code output}. */
+    default void recordErrors(Segment output, long errorCount) {}
 
     /** The stable lane or the storage has thrown. The fragment has closed itself. */
     void onFailure(RuntimeException error);

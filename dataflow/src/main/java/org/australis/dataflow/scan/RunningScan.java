@@ -2,12 +2,14 @@ package org.australis.dataflow.scan;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.australis.core.batch.Batch;
 import org.australis.core.batch.RowHash;
 import org.australis.core.io.Clock;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Span;
+import org.australis.core.time.SpanSet;
 import org.australis.core.time.Timestamps;
 import org.australis.dataflow.deployment.DeployedQuery;
 import org.australis.dataflow.deployment.FeedProvider;
@@ -25,6 +27,7 @@ import org.australis.dataflow.lane.WorkMeter;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.LocalPartitions;
 import org.australis.protocol.feed.MissingInput;
+import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
 import org.australis.transport.session.Session;
 import org.slf4j.Logger;
@@ -52,6 +55,10 @@ final class RunningScan implements FeedProvider, FragmentOutput {
     private final Fragment fragment;
     private final Clock clock;
     private final long silenceTimeoutNanos;
+    private final LongConsumer errorCounter;
+    /** The spans whose errors have been counted over complete input. */
+    private final SpanSet countedSpans = new SpanSet();
+
     private boolean wasSilent;
     private boolean isBusy;
     private boolean failed;
@@ -66,7 +73,9 @@ final class RunningScan implements FeedProvider, FragmentOutput {
             DeployedQuery query,
             FeedId.Scan feed,
             ScanInput input,
-            long consumerFrontier) {
+            long consumerFrontier,
+            LongConsumer errorCounter) {
+        this.errorCounter = errorCounter;
         scheduler = endpoint.scheduler();
         meter = resources.meter();
         this.recomputations = recomputations;
@@ -200,6 +209,17 @@ final class RunningScan implements FeedProvider, FragmentOutput {
                             Batch.EMPTY,
                             bucket.bucket().missing());
             broadcasters.get(output).publish(segment, originNanos, isRevision);
+        }
+    }
+
+    /** Each consumer may have a span recomputed. A step that overlaps the counted spans only in part counts in full. */
+    @Override
+    public void recordErrors(Segment output, long errorCount) {
+        if (!countedSpans.contains(output.from(), output.to())) {
+            errorCounter.accept(errorCount);
+            if (MissingInputs.weighAbsentInput(output.missing()) == 0) {
+                countedSpans.add(output.from(), output.to());
+            }
         }
     }
 

@@ -48,6 +48,7 @@ public final class ScanHost {
     private final Map<ScanInput.Key, ScanInput> inputs = new LinkedHashMap<>();
     private final Map<ScanKey, RunningScan> scans = new LinkedHashMap<>();
     private final Map<ScanKey, Long> lastUseNanos = new HashMap<>();
+    private final Map<ScanErrors.Source, Long> errorCounts = new LinkedHashMap<>();
     private long nextSweepNanos;
     private int busyCount;
 
@@ -78,7 +79,8 @@ public final class ScanHost {
                     query,
                     feed,
                     findOrCreateInput(createInputKey(query, feed, partition, view, isOutdated), view),
-                    consumerFrontier);
+                    consumerFrontier,
+                    errorCount -> addErrors(feed, errorCount));
             scans.put(key, scan);
             scan.start();
         }
@@ -123,6 +125,22 @@ public final class ScanHost {
             }
         });
         closeScans(key -> now - lastUseNanos.getOrDefault(key, now) > IDLE_TIMEOUT_NANOS);
+    }
+
+    public List<ScanErrors> listErrors() {
+        return errorCounts.entrySet().stream()
+                .map(entry -> new ScanErrors(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    public void retainErrorCounts(Set<Long> queryIds) {
+        errorCounts.keySet().removeIf(source -> !queryIds.contains(source.queryId()));
+    }
+
+    private void addErrors(FeedId.Scan feed, long errorCount) {
+        if (errorCount > 0) {
+            errorCounts.merge(new ScanErrors.Source(feed.queryId(), feed.scan(), feed.region()), errorCount, Long::sum);
+        }
     }
 
     public int countScans() {

@@ -140,9 +140,11 @@ final class ScanRecomputation implements FeedProvider.Transfer {
                         .map(EncodedBucket::segments)
                         .orElse(List.of())),
                 segments -> {
+                    long previousErrorCount = lane.getErrorCount();
                     step.advanceLane();
                     endListener.accept(segments);
                     if (!segments.isEmpty()) {
+                        scan.recordErrors(segments.get(output), lane.getErrorCount() - previousErrorCount);
                         sendSegment(segments.get(output));
                     }
                     requestNextStep();
