@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -55,6 +57,26 @@ class HttpAuthorizationTest extends AuthorizationFixture {
     @AfterEach
     void closeClient() {
         http.shutdownNow();
+    }
+
+    @Test
+    void answersAfterAHalfCloseWithTls() throws Exception {
+        URI uri = URI.create(getNode().getUrl());
+        String sql = "CREATE REFERENCE TABLE half_closed (x INT)";
+        try (Socket socket = cluster.getDirectory()
+                .getCredentials()
+                .createHttpClientContext()
+                .getSocketFactory()
+                .createSocket(uri.getHost(), uri.getPort())) {
+            socket.getOutputStream()
+                    .write(("POST /v1/sql HTTP/1.1\r\nAuthorization: Bearer " + tokens.get("admin")
+                                    + "\r\nContent-Length: " + sql.length() + "\r\n\r\n" + sql)
+                            .getBytes(StandardCharsets.UTF_8));
+            socket.shutdownOutput();
+            assertThat(socket.getInputStream().readAllBytes())
+                    .asString(StandardCharsets.UTF_8)
+                    .startsWith("HTTP/1.1 200");
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -42,7 +43,8 @@ public final class TlsContext {
                     .trustManager(openText(authorityCertificate))
                     .clientAuth(ClientAuth.OPTIONAL)
                     .build();
-            httpContext = createServerBuilder(node).build();
+            // Netty's BoringSSL engine also closes its output at a close_notify, which would lose the response.
+            httpContext = createServerBuilder(node).sslProvider(SslProvider.JDK).build();
         }
         dialerContext = dialer.build();
     }
