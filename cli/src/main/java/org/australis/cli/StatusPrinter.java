@@ -70,6 +70,10 @@ final class StatusPrinter {
                         .flatMap(query -> query.fragments().stream())
                         .map(StatusPrinter::formatFragment)
                         .toList());
+        status.queries().stream()
+                .filter(query -> query.scanErrorCount() > 0)
+                .forEach(query -> output.println(query.scanErrorCount() + " expression errors in the scans of "
+                        + query.name() + " yielded NULL"));
     }
 
     /** Says what is missing and why, on one line. */

@@ -83,6 +83,7 @@ public final class ClusterNode {
                 catalog,
                 streams,
                 fragments::listStatuses,
+                fragments::listScanErrors,
                 fragments::isOverloaded,
                 heapUsedBytes,
                 () -> describeCatalogProblem(voter));

@@ -90,6 +90,12 @@ class HttpApiTest {
                         .body())
                 .contains("\"quotient\":null");
 
+        JsonNode status =
+                Json.MAPPER.readTree(send(createRequest("n0", "/v1/status")).body());
+        assertThat(status.get("queries"))
+                .filteredOn(query -> query.get("name").asText().equals(table + "_q"))
+                .singleElement()
+                .matches(query -> query.get("scan_error_count").asLong() > 0);
         StringBuilder metrics = new StringBuilder();
         for (String node : List.of("n0", "n1", "n2")) {
             metrics.append(send(createRequest(node, "/metrics")).body());

@@ -89,6 +89,7 @@ public final class StatusJsonWriter {
         writeProgress(query.state(), query.stableFrontier(), query.liveFrontier(), query.missing());
         writeCorrection(query.findCorrection());
         writeBlockers(query.blockers());
+        generator.writeNumberField("scan_error_count", query.scanErrorCount());
         generator.writeObjectField("stages", query.stages());
         generator.writeArrayFieldStart("fragments");
         for (FragmentStatus fragment : query.fragments()) {

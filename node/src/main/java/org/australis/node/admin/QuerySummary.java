@@ -3,6 +3,7 @@ package org.australis.node.admin;
 import java.util.Comparator;
 import java.util.List;
 import org.australis.catalog.metadata.QueryEntry;
+import org.australis.dataflow.scan.ScanErrors;
 import org.australis.protocol.admin.ClusterStatus;
 import org.australis.protocol.admin.ClusterStatus.FragmentStatus;
 import org.australis.protocol.admin.ClusterStatus.QueryStatus;
@@ -19,7 +20,10 @@ final class QuerySummary {
 
     /** {@code versions} is oldest first, and {@code fragments} may include those of other queries. */
     static QueryStatus summarizeQuery(
-            List<QueryEntry> versions, List<FragmentStatus> fragments, BlockerDiagnosis diagnosis) {
+            List<QueryEntry> versions,
+            List<FragmentStatus> fragments,
+            List<ScanErrors> scanErrors,
+            BlockerDiagnosis diagnosis) {
         QueryEntry query = versions.getLast();
         RecordFrontier frontier = RecordFrontier.computeFrontier(versions, fragments);
         List<Output> outputs = listDueOutputs(versions, fragments, frontier.time());
@@ -44,7 +48,8 @@ final class QuerySummary {
                 query.stages().stream()
                         .map(stage -> new ClusterStatus.StageStatus(stage.deadlineNanos(), stage.replicasByPartition()))
                         .toList(),
-                listFragments(query, fragments));
+                listFragments(query, fragments),
+                ScanErrors.countErrors(scanErrors, query.id()));
     }
 
     /** Returns the outputs from the version at {@code stableFrontier} to the one at the live edge. Later ones wait for their boundary. */

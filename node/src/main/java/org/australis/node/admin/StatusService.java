@@ -16,6 +16,7 @@ import org.australis.catalog.placement.RegionTopology;
 import org.australis.core.io.Futures;
 import org.australis.core.io.Scheduler;
 import org.australis.core.time.Timestamps;
+import org.australis.dataflow.scan.ScanErrors;
 import org.australis.engine.plan.QueryPlan;
 import org.australis.ingest.StreamAdministration;
 import org.australis.ingest.store.DiskSpace;
@@ -44,12 +45,14 @@ public final class StatusService {
             boolean diskLow,
             boolean overloaded,
             String catalogProblem,
+            List<ScanErrors> scanErrors,
             List<FragmentStatus> fragments) {}
 
     private final Endpoint endpoint;
     private final ReplicatedCatalog catalog;
     private final StreamAdministration streams;
     private final Supplier<List<FragmentStatus>> localFragments;
+    private final Supplier<List<ScanErrors>> localScanErrors;
     private final BooleanSupplier hasLateFragments;
     private final LongSupplier heapUsedBytes;
     private final Supplier<String> catalogProblem;
@@ -59,6 +62,7 @@ public final class StatusService {
             ReplicatedCatalog catalog,
             StreamAdministration streams,
             Supplier<List<FragmentStatus>> localFragments,
+            Supplier<List<ScanErrors>> localScanErrors,
             BooleanSupplier hasLateFragments,
             LongSupplier heapUsedBytes,
             Supplier<String> catalogProblem) {
@@ -66,6 +70,7 @@ public final class StatusService {
         this.catalog = catalog;
         this.streams = streams;
         this.localFragments = localFragments;
+        this.localScanErrors = localScanErrors;
         this.hasLateFragments = hasLateFragments;
         this.heapUsedBytes = heapUsedBytes;
         this.catalogProblem = catalogProblem;
@@ -107,6 +112,7 @@ public final class StatusService {
                 DiskSpace.measure(endpoint.storage()) != DiskSpace.AMPLE,
                 overloaded,
                 catalogProblem.get(),
+                localScanErrors.get(),
                 localFragments.get().stream()
                         .filter(fragment -> request.queryId() == 0 || fragment.queryId() == request.queryId())
                         .toList());
@@ -144,6 +150,7 @@ public final class StatusService {
     private CompletableFuture<ClusterStatus> collectStatus(
             CatalogSnapshot snapshot, long queryId, List<QueryEntry> queries, List<String> tables) {
         List<FragmentStatus> fragments = new ArrayList<>();
+        List<ScanErrors> scanErrors = new ArrayList<>();
         CompletableFuture<List<NodeStatus>> nodes = Futures.collectAll(endpoint.config().nodes().stream()
                 .map(node -> endpoint.rpc()
                         .call(node.name(), GET_NODE_REPORT, new ReportRequest(queryId), NodeProbe.TIMEOUT_NANOS)
@@ -153,6 +160,7 @@ public final class StatusService {
                                         node.name(), node.region(), node.url(), false, false, 0, false, false, "");
                             }
                             fragments.addAll(report.fragments());
+                            scanErrors.addAll(report.scanErrors());
                             return new NodeStatus(
                                     node.name(),
                                     node.region(),
@@ -181,8 +189,8 @@ public final class StatusService {
                     listLinks(topology),
                     streamStatuses,
                     queries.stream()
-                            .map(query ->
-                                    QuerySummary.summarizeQuery(query.listVersions(snapshot), fragments, diagnosis))
+                            .map(query -> QuerySummary.summarizeQuery(
+                                    query.listVersions(snapshot), fragments, scanErrors, diagnosis))
                             .toList());
         });
     }

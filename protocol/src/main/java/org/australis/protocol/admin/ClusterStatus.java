@@ -100,6 +100,7 @@ public record ClusterStatus(
      *
      * @param stableFrontier the end of the contiguous stable record, over all versions
      * @param recordReachable whether the replicas that determine {@code stableFrontier} have answered. Otherwise it is a lower bound.
+     * @param scanErrorCount expression evaluations that failed in its scans, since their nodes started
      */
     public record QueryStatus(
             String name,
@@ -111,7 +112,8 @@ public record ClusterStatus(
             List<MissingInput> missing,
             List<Blocker> blockers,
             List<StageStatus> stages,
-            List<FragmentStatus> fragments) {
+            List<FragmentStatus> fragments,
+            long scanErrorCount) {
         /** Returns the correction of the most advanced output replica, or null unless the query is correcting. */
         public @Nullable Correction findCorrection() {
             return fragments.stream()
