@@ -36,6 +36,55 @@ class PausedStreamTest {
         assertThat(reader.formatStableValues()).containsExactly("[1]", "[2]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"CLOSE", "PAUSE"})
+    void streamFollowsTheLastBoundaryOfAnInputThatIsNotActive(String action) {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 1);
+        script.createStream(MARKERS, 2);
+        RecordReader reader = script.createQuery(
+                "unmarked",
+                "replicas = 2",
+                "SELECT r.stream_id FROM readings r WHERE NOT EXISTS (SELECT 1 FROM markers m WHERE m.amount = r.amount"
+                        + " AND m.ts BETWEEN r.ts AND r.ts + INTERVAL '10' SECOND)");
+        script.commitSegment(2, 0, 10);
+        script.commitSegment(1, 0, 100, new Reading(50, 0));
+
+        script.cluster.executeSql("ALTER STREAM '1' INTO readings " + action + "; ALTER STREAM '2' INTO markers PAUSE");
+        script.world.runFor(5 * SECOND);
+
+        assertThat(reader.formatStableValues()).containsExactly("[1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"readings", "markers"})
+    void streamIsNotAbandonedBeyondADistantSlowStream(String fastTable) {
+        ScriptedCluster script = ScriptedCluster.startWithStreams(1, 0);
+        script.createStream(fastTable, 1);
+        script.createStream(ScriptedCluster.READINGS, 3);
+        // Streams 5 and 6 keep the median of markers at second 10.
+        for (int stream : List.of(4, 5, 6)) {
+            script.cluster.executeSql(
+                    "CREATE STREAM '" + stream + "' INTO markers WITH (region = 'r1', start = '1970-01-01T00:00:10Z')");
+        }
+        script.createQuery(
+                "stream_ids",
+                "replicas = 2",
+                "SELECT stream_id FROM readings UNION ALL SELECT stream_id FROM markers WHERE stream_id IN (1, 4)");
+        script.world.getNetwork().setDefaultRoundTrips(MILLISECOND, 300 * MILLISECOND);
+        script.commitSegment(3, 0, 20);
+        script.commitSegment(1, 0, 3600);
+
+        script.cluster.executeSql("ALTER STREAM '4' INTO markers PAUSE");
+        script.world.runFor(3 * SECOND);
+        script.world.getNetwork().isolate("r3");
+        script.world.runFor(5 * SECOND);
+
+        assertThat(script.cluster.await(script.cluster.getAdmin().getStatus("")).streams())
+                .filteredOn(stream -> stream.name().equals("4"))
+                .extracting(ClusterStatus.StreamStatus::committedFrontier)
+                .containsExactly(20 * SECOND);
+    }
+
     @Test
     void silentNeighbourThatTheQueryExcludesHoldsNothingBack() {
         ScriptedCluster script = ScriptedCluster.startWithStreams(1, 2);

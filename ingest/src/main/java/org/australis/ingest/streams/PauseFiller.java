@@ -50,6 +50,9 @@ public final class PauseFiller {
     private final Map<PartitionId, StreamMethods.Boundaries> remoteBoundaries = new HashMap<>();
     private final Set<PartitionId> pendingPartitions = new HashSet<>();
 
+    /** The partitions whose last call has failed. Their last answers still limit a query, but do not count for the table's median. */
+    private final Set<PartitionId> unreachablePartitions = new HashSet<>();
+
     /** The other partitions that the current poll has needed. */
     private final Set<PartitionId> neededPartitions = new LinkedHashSet<>();
 
@@ -144,7 +147,8 @@ public final class PauseFiller {
         long tableTime = findTableTime(own);
         Arrays.fill(fillTimes, tableTime);
         for (QueryInput input : queryInputs) {
-            long time = input.findFillTime(ownId, id -> id.equals(ownId) ? own : findRemoteBoundaries(id), clockTime);
+            long time = input.findFillTime(
+                    ownId, tableTime, id -> id.equals(ownId) ? own : findRemoteBoundaries(id), clockTime);
             if (time > tableTime) {
                 findStreamIndexes(input, logged).forEach(index -> fillTimes[index] = Math.max(fillTimes[index], time));
             }
@@ -196,7 +200,8 @@ public final class PauseFiller {
         List<StreamMethods.Boundaries> remote = partitions.stream()
                 .map(PartitionEntry::id)
                 .filter(id -> !id.equals(member.getEntry().id()))
-                .flatMap(id -> Stream.ofNullable(findRemoteBoundaries(id)))
+                .flatMap(id ->
+                        Stream.ofNullable(findRemoteBoundaries(id)).filter(_ -> !unreachablePartitions.contains(id)))
                 .toList();
         boolean hasAllDescriptions = remote.size() == partitions.size() - 1;
         List<SiteTimes> active = new ArrayList<>(remote.stream()
@@ -235,11 +240,12 @@ public final class PauseFiller {
                         caller.call(id, StreamMethods.GET_BOUNDARIES, id, REMOTE_TIMEOUT_NANOS),
                         boundaries -> {
                             pendingPartitions.remove(id);
+                            unreachablePartitions.remove(id);
                             remoteBoundaries.put(id, boundaries);
                         },
                         error -> {
                             pendingPartitions.remove(id);
-                            remoteBoundaries.remove(id);
+                            unreachablePartitions.add(id);
                             LOG.debug("Cannot read the frontier of {}: {}", id, error.getMessage());
                         });
             }

@@ -35,41 +35,54 @@ record QueryInput(Map<PartitionId, Set<String>> streams, Map<PartitionId, Set<St
 
     /**
      * Returns how far the paused streams of {@code partition} must be filled so that the queries do not wait for them: to
-     * the slowest active stream, or else past all rows.
+     * the slowest active stream, or else past all rows and to the latest time of their other tables.
      *
-     * @param boundaries returns null for a partition that has not answered. Other partitions are asked only if the
-     *     queries read no active stream in {@code partition}.
+     * @param minFillTime the streams are filled to it in any case, so no other partition is asked if a local stream is not beyond it
+     * @param boundaries returns null for a partition that has not answered, and so may have the slowest stream
      */
     long findFillTime(
             PartitionId partition,
+            long minFillTime,
             Function<PartitionId, StreamMethods.@Nullable Boundaries> boundaries,
             long clockTime) {
-        Set<String> activeNames = Objects.requireNonNull(boundaries.apply(partition))
-                .activeBoundaries()
-                .keySet();
-        boolean hasLocalInput =
-                eventStreams.getOrDefault(partition, Set.of()).stream().anyMatch(activeNames::contains);
-        long minBoundary = Timestamps.END;
-        long rowsEnd = Timestamps.BEGINNING;
+        long minBoundary = findMinBoundary(partition, Objects.requireNonNull(boundaries.apply(partition)));
+        if (minBoundary <= minFillTime) {
+            return minFillTime;
+        }
+
+        long inputEnd = Timestamps.BEGINNING;
         List<SiteTimes> latestTimes = new ArrayList<>();
-        for (PartitionId id : hasLocalInput ? Set.of(partition) : eventStreams.keySet()) {
+        List<SiteTimes> otherTableTimes = new ArrayList<>();
+        for (PartitionId id : eventStreams.keySet()) {
             StreamMethods.Boundaries known = boundaries.apply(id);
             if (known != null) {
                 latestTimes.add(known.latest());
+                if (!id.table().equals(partition.table())) {
+                    otherTableTimes.add(known.latest());
+                }
+                minBoundary = Math.min(minBoundary, findMinBoundary(id, known));
                 for (String name : eventStreams.getOrDefault(id, Set.of())) {
-                    minBoundary = Math.min(minBoundary, known.activeBoundaries().getOrDefault(name, Timestamps.END));
-                    rowsEnd = Math.max(rowsEnd, known.rowsEnds().getOrDefault(name, Timestamps.BEGINNING));
+                    inputEnd = Math.max(inputEnd, known.rowsEnds().getOrDefault(name, Timestamps.BEGINNING));
                 }
             }
         }
-        if (minBoundary == Timestamps.END && latestTimes.size() < eventStreams.size()) {
-            return Timestamps.BEGINNING;
+        if (latestTimes.size() < eventStreams.size()) {
+            return minFillTime;
         }
 
-        long time = minBoundary == Timestamps.END ? rowsEnd : minBoundary;
+        long time = minBoundary == Timestamps.END
+                ? Math.max(inputEnd, SiteTimes.resolveLatest(otherTableTimes))
+                : minBoundary;
         // Only a majority of the sites moves a paused stream beyond the clock.
         long limit = Math.max(clockTime, SiteTimes.resolveLatest(latestTimes));
         return SiteTimes.isImplausible(time, limit) ? Timestamps.BEGINNING : Math.min(time, limit);
+    }
+
+    /** Returns the boundary of the slowest active event stream in {@code partition}, or {@code Timestamps.END}. */
+    private long findMinBoundary(PartitionId partition, StreamMethods.Boundaries boundaries) {
+        return eventStreams.getOrDefault(partition, Set.of()).stream()
+                .mapToLong(name -> boundaries.activeBoundaries().getOrDefault(name, Timestamps.END))
+                .reduce(Timestamps.END, Math::min);
     }
 
     private static QueryInput findInput(CatalogSnapshot snapshot, QueryEntry query) {

@@ -210,7 +210,7 @@ public final class StreamCreator {
             readers.listAwaitedTables().forEach(name -> transaction.requireUnchanged(snapshot, TableEntry.KIND, name));
             for (QueryEntry query : endedQueries) {
                 transaction.requireUnchanged(snapshot, QueryEntry.KIND, query.name());
-                transaction.put(QueryEntry.KIND, query.name(), TableReaders.markEnded(snapshot, query));
+                transaction.put(QueryEntry.KIND, query.name(), readers.markEnded(snapshot, query, fencesByTable));
             }
             return submitCreation(snapshot, transaction, newPartitions, created);
         }

@@ -56,9 +56,15 @@ public final class TableFence {
 
     /** Returns whether {@code time}, or all input of some partition, is far ahead of the clock. */
     boolean isImplausible(long time) {
+        return isAheadOfClock(time)
+                || resultsByRegion.values().stream()
+                        .anyMatch(result -> result.latest().isAllImplausible());
+    }
+
+    boolean isAheadOfClock(long time) {
         return resultsByRegion.values().stream()
-                .map(StreamMethods.FenceResult::latest)
-                .anyMatch(latest -> latest.isAllImplausible() || SiteTimes.isImplausible(time, latest.clockTime()));
+                .anyMatch(
+                        result -> SiteTimes.isImplausible(time, result.latest().clockTime()));
     }
 
     /** A stream that the catalog lists but its log does not have yet is unclosed and at its start. */

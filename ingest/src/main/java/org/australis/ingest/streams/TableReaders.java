@@ -28,7 +28,7 @@ final class TableReaders {
      * What some fences allow.
      *
      * @param minStart the earliest start of the new streams that changes no stable output
-     * @param unlimitedQueries those that read no unclosed stream in a fenced partition. If all partitions of their tables are fenced, they have ended.
+     * @param unlimitedQueries those that no fenced partition limits. If all partitions of their tables are fenced, they have ended.
      */
     record Constraint(long minStart, List<QueryEntry> unlimitedQueries) {}
 
@@ -36,6 +36,10 @@ final class TableReaders {
     private record Match(QueryEntry query, QueryStreams streams, int scan, Set<String> regions) {
         boolean hasEnded() {
             return query.scans().get(scan).lastMembershipVersion() != Long.MAX_VALUE;
+        }
+
+        boolean readsVersions(int scanIndex) {
+            return query.plan().readsVersions(new QueryPlan.StageInput(true, scanIndex));
         }
 
         List<TableEntry.Stream> listStreamsInRegions() {
@@ -85,16 +89,23 @@ final class TableReaders {
         return new TableReaders(table, matches);
     }
 
-    /** Returns {@code query} without the streams that are created after {@code snapshot}. */
-    static QueryEntry markEnded(CatalogSnapshot snapshot, QueryEntry query) {
+    /** Returns {@code query} with no stream created after {@code snapshot} in the scans whose streams are all closed. */
+    QueryEntry markEnded(CatalogSnapshot snapshot, QueryEntry query, Map<String, TableFence> fencesByTable) {
+        Match match = matches.stream()
+                .filter(candidate -> candidate.query().id() == query.id())
+                .findFirst()
+                .orElseThrow();
         List<QueryEntry.ScanAssignment> assignments = new ArrayList<>();
         for (int scan = 0; scan < query.scans().size(); scan++) {
             QueryEntry.ScanAssignment assignment = query.scans().get(scan);
-            TableEntry table =
+            TableEntry scannedTable =
                     snapshot.get(TableEntry.KIND, query.plan().scans().get(scan).table());
-            assignments.add(new QueryEntry.ScanAssignment(
-                    assignment.deadlineNanos(),
-                    Math.min(assignment.lastMembershipVersion(), table.membershipVersion())));
+            assignments.add(
+                    findScanLimit(match, scan, fencesByTable).isPresent()
+                            ? assignment
+                            : new QueryEntry.ScanAssignment(
+                                    assignment.deadlineNanos(),
+                                    Math.min(assignment.lastMembershipVersion(), scannedTable.membershipVersion())));
         }
         return query.withScans(assignments);
     }
@@ -137,14 +148,21 @@ final class TableReaders {
         return new Constraint(minStart, List.copyOf(unlimitedQueries.values()));
     }
 
-    /** Every stage that reads a scan waits for all scans of its query, so any of them can limit it. */
+    /**
+     * Every stage that reads a scan waits for all scans of its query, so any of them can limit it. If only versions that are
+     * ahead of the clock do, the query cannot read current events any more, and ends instead of delaying their stream.
+     */
     private static OptionalLong findQueryLimit(Match match, Map<String, TableFence> fencesByTable) {
         OptionalLong ownLimit = findScanLimit(match, match.scan(), fencesByTable);
         return ownLimit.isPresent()
                 ? ownLimit
                 : IntStream.range(0, match.query().scans().size())
                         .boxed()
-                        .flatMapToLong(scan -> findScanLimit(match, scan, fencesByTable).stream())
+                        .flatMapToLong(scan -> findScanLimit(match, scan, fencesByTable).stream()
+                                .filter(limit -> match.readsVersions(match.scan())
+                                        || !match.readsVersions(scan)
+                                        || fencesByTable.values().stream()
+                                                .noneMatch(fence -> fence.isAheadOfClock(limit))))
                         .min();
     }
 
