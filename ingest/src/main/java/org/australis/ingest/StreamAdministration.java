@@ -70,32 +70,35 @@ public final class StreamAdministration {
                         }));
     }
 
-    /** Pauses, resumes or closes streams. Pausing and closing abandon the holes of a stream. */
-    public CompletableFuture<Void> changeStreamStates(String table, List<String> streamNames, StreamState state) {
+    /** Pauses, resumes or closes streams, and returns those that are closed afterwards. Pausing and closing abandon the holes of a stream. */
+    public CompletableFuture<List<String>> changeStreamStates(
+            String table, List<String> streamNames, StreamState state) {
         return changeStates(Map.of(table, streamNames), state, closedCount -> closedCount > 0);
     }
 
     /** As {@link #changeStreamStates}, but a site can be resumed unless all of its streams are closed. */
-    public CompletableFuture<Void> changeSiteState(Map<String, List<String>> namesByTable, StreamState state) {
+    public CompletableFuture<List<String>> changeSiteState(Map<String, List<String>> namesByTable, StreamState state) {
         int streamCount = namesByTable.values().stream().mapToInt(List::size).sum();
         return changeStates(namesByTable, state, closedCount -> closedCount == streamCount);
     }
 
     /** Decides on a refusal before any partition changes. A stream that is closed meanwhile counts as closed afterwards. */
-    private CompletableFuture<Void> changeStates(
+    private CompletableFuture<List<String>> changeStates(
             Map<String, List<String>> namesByTable, StreamState state, IntPredicate refusesResume) {
         return callPrimaries(StreamMethods.LIST_CLOSED, state == StreamState.ACTIVE ? namesByTable : Map.of(), state)
                 .thenCompose(results -> {
-                    List<String> closedNames = results.stream()
-                            .flatMap(result -> result.names().stream())
-                            .toList();
+                    List<String> closedNames = listClosedNames(results);
                     if (refusesResume.test(closedNames.size())) {
                         throw new AustralisException(
                                 AustralisException.Code.CONFLICT, "stream '" + closedNames.getFirst() + "' is closed");
                     }
                     return callPrimaries(StreamMethods.CHANGE_STATE, namesByTable, state)
-                            .thenAccept(_ -> {});
+                            .thenApply(StreamAdministration::listClosedNames);
                 });
+    }
+
+    private static List<String> listClosedNames(List<StreamMethods.ClosedStreams> results) {
+        return results.stream().flatMap(result -> result.names().stream()).toList();
     }
 
     /** Returns the latest event time of the partitions that answer, or {@code Timestamps.BEGINNING} before any input. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage costs only the damaged entries. Each region has one node, so a set has two members. */
 class DamagedEntryTest {
@@ -58,6 +59,40 @@ class DamagedEntryTest {
 
         assertThat(members)
                 .allMatch(member -> cluster.findView(member.getName()).getRetainedFrom() == BEGINNING);
+        site.finishAndVerify();
+    }
+
+    @Test
+    void rowsAfterAnEntryThatEveryMemberHasLostStayReadable() {
+        for (SimulatedProcess member : members) {
+            member.getDisk().corruptFile(listChunks(member).getLast(), 200);
+        }
+        restartAndForceRecovery();
+
+        long from = site.getBoundary() - SECOND / 5;
+        PartitionView view = cluster.findView(members.getFirst().getName());
+        assertThat(view.getRetainedFrom()).isGreaterThan(from);
+        assertThat(view.findReadableTime(from)).isEqualTo(from);
+        assertThat(TestSite.formatRows(view.read(from, END)))
+                .isNotEmpty()
+                .isEqualTo(TestSite.formatRows(
+                        site.generateRows(0, site.getBoundary()).slice(from, END)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "N162", withExceptions = AssertionError.class)
+    void membersRepairDifferentSectorsOfTheLastChunk() {
+        for (int index = 0; index < 2; index++) {
+            SimulatedDisk disk = members.get(index).getDisk();
+            String path = listChunks(members.get(index)).getLast();
+            for (int offset = 0; offset < 512; offset++) {
+                disk.corruptFile(path, disk.getFileSize(path) * (index + 1) / 3 + offset);
+            }
+        }
+        restartAndForceRecovery();
+
+        assertThat(cluster.findView(members.getFirst().getName()).getRetainedFrom())
+                .isEqualTo(BEGINNING);
         site.finishAndVerify();
     }
 

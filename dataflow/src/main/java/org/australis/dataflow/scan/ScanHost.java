@@ -188,12 +188,16 @@ public final class ScanHost {
         boolean isFinal = assignment.lastMembershipVersion() < feed.membershipVersion();
         BitSet streamIndexes = new BitSet();
         long rowsEnd = Timestamps.END;
+        long stableLimit = Timestamps.END;
         for (int index = 0; index < view.getStreams().size(); index++) {
             TableEntry.Stream stream = view.getStreams().get(index).getDefinition();
             if (query.readsStream(feed.scan(), stream, feed.membershipVersion())) {
                 streamIndexes.set(index);
             } else if (isFinal && query.matchesStream(feed.scan(), stream)) {
                 rowsEnd = Math.min(rowsEnd, stream.start());
+            } else if (stream.membershipVersion() > feed.membershipVersion()
+                    && query.matchesStream(feed.scan(), stream)) {
+                stableLimit = Math.min(stableLimit, stream.start());
             }
         }
         long deadlineNanos = assignment.deadlineNanos() - assignment.deadlineNanos() % DEADLINE_RESOLUTION_NANOS;
@@ -202,6 +206,7 @@ public final class ScanHost {
                 isOutdated,
                 streamIndexes,
                 rowsEnd,
+                stableLimit,
                 isFinal ? Long.MAX_VALUE : feed.membershipVersion(),
                 deadlineNanos,
                 OutputGrid.find(query.getEntry().plan()).limitWidth(MAX_BOUNDARY_GRID));

@@ -38,6 +38,8 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
      * @param streamIndexes the streams whose frontiers count
      * @param rowsEnd the start of the first matching stream that is excluded for being too new. The streams that count
      *     have no stable row from then on.
+     * @param stableLimit the start of the first matching stream that the consumer does not know yet. Earlier releases
+     *     created streams without a fence at their start.
      * @param membershipVersion later fences limit stable output
      */
     record Key(
@@ -45,6 +47,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
             boolean outdated,
             BitSet streamIndexes,
             long rowsEnd,
+            long stableLimit,
             long membershipVersion,
             long deadlineNanos,
             TimeGrid boundaryGrid) {}
@@ -195,7 +198,9 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
 
     @Override
     public long getStableLimit() {
-        return key.outdated() ? Timestamps.BEGINNING : view.getFenceTime(key.membershipVersion());
+        return key.outdated()
+                ? Timestamps.BEGINNING
+                : Math.min(key.stableLimit(), view.getFenceTime(key.membershipVersion()));
     }
 
     @Override

@@ -34,6 +34,7 @@ class InputBlockTest {
                 false,
                 BitSet.valueOf(new long[] {1}),
                 rowsEnd,
+                Timestamps.END,
                 0,
                 Timestamps.SECOND,
                 TimeGrid.FINEST);

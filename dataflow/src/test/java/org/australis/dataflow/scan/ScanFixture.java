@@ -164,7 +164,14 @@ final class ScanFixture implements FragmentOutput {
         BitSet streams = new BitSet();
         streams.set(0, store.getView().getStreams().size());
         ScanInput.Key key = new ScanInput.Key(
-                new PartitionId("events", "region"), false, streams, Timestamps.END, 0, SECOND, TimeGrid.FINEST);
+                new PartitionId("events", "region"),
+                false,
+                streams,
+                Timestamps.END,
+                Timestamps.END,
+                0,
+                SECOND,
+                TimeGrid.FINEST);
         input = new ScanInput(environment, key, store.getView(), this::restartScan);
         input.start();
         Supplier<PipelineFactory> compiler =

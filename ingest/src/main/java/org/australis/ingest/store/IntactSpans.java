@@ -15,7 +15,7 @@ import org.australis.ingest.log.LogGap;
 import org.australis.ingest.state.StreamProgress;
 
 /**
- * The times before a lost entry whose rows are all in the log. The span of a lost entry is unknown, so a time is intact only
+ * The times before {@link EntryLog#getRetainedFrom} whose rows are all in the log. The span of a lost entry is unknown, so a time is intact only
  * if, for each stream that may have rows then, a segment that the log holds covers it.
  */
 final class IntactSpans {
@@ -40,11 +40,11 @@ final class IntactSpans {
         return log.getGaps().stream().allMatch(gap -> gap.firstIndex() == 1 || analyzedGaps.contains(gap));
     }
 
-    /** Starts to read the indexes of the chunks before the last gap, unless the result is current. */
+    /** Starts to read the indexes of all chunks, unless the result is current. */
     void analyzeGaps() {
         if (!isAnalyzing && !isCurrent()) {
             isAnalyzing = true;
-            collectCoverage(log.getGaps(), log.getContiguousStart(), new HashMap<>());
+            collectCoverage(log.getGaps(), log.getLastIndex() + 1, new HashMap<>());
         }
     }
 
@@ -58,7 +58,8 @@ final class IntactSpans {
                     .reduce(time, Math::max);
             List<Span> laterSpans = from < retainedFrom ? spans.intersect(from, retainedFrom) : List.of();
             if (!laterSpans.isEmpty()) {
-                return laterSpans.getFirst();
+                Span first = laterSpans.getFirst();
+                return first.to() == retainedFrom ? new Span(first.from(), Timestamps.END) : first;
             }
         }
         return new Span(retainedFrom, Timestamps.END);
@@ -95,7 +96,10 @@ final class IntactSpans {
         }
         coverageByStreams.forEach((streams, coverage) -> {
             for (Span span : coverage.toList()) {
-                streams.stream().forEach(index -> uncoveredByStream.get(index).remove(span.from(), span.to()));
+                // An uncommitted segment can belong to an uncommitted stream.
+                streams.stream()
+                        .filter(index -> index < uncoveredByStream.size())
+                        .forEach(index -> uncoveredByStream.get(index).remove(span.from(), span.to()));
             }
         });
         SpanSet intact = new SpanSet();

@@ -113,7 +113,7 @@ public final class StreamCoordinator {
         return primary.awaitCommit().thenApply(_ -> result);
     }
 
-    public CompletableFuture<Boolean> changeState(StreamMethods.StateRequest request) {
+    public CompletableFuture<StreamMethods.ClosedStreams> changeState(StreamMethods.StateRequest request) {
         if (request.state() != null) {
             member.recordDemand();
         }
@@ -124,12 +124,16 @@ public final class StreamCoordinator {
         } else if (request.state() != null) {
             changePause(primary, streams, request.state() == StreamState.PAUSED);
         }
-        return primary.awaitCommit();
+        return awaitClosedStreams(primary, request);
     }
 
     public CompletableFuture<StreamMethods.ClosedStreams> listClosedStreams(StreamMethods.StateRequest request) {
         member.recordDemand();
-        Primary primary = getPrimary();
+        return awaitClosedStreams(getPrimary(), request);
+    }
+
+    private CompletableFuture<StreamMethods.ClosedStreams> awaitClosedStreams(
+            Primary primary, StreamMethods.StateRequest request) {
         List<String> names = findStreams(request.streams()).stream()
                 .mapToObj(store.getLogged()::getStream)
                 .filter(stream -> stream.getState() == StreamState.CLOSED)

@@ -22,8 +22,8 @@ public final class StreamMethods {
     public static final RpcMethod<FenceRequest, FenceResult> FENCE =
             new RpcMethod<>("ingest_fence", FenceRequest.class, FenceResult.class);
 
-    public static final RpcMethod<StateRequest, Boolean> CHANGE_STATE =
-            new RpcMethod<>("ingest_change_state", StateRequest.class, Boolean.class);
+    public static final RpcMethod<StateRequest, ClosedStreams> CHANGE_STATE =
+            new RpcMethod<>("ingest_change_state", StateRequest.class, ClosedStreams.class);
     public static final RpcMethod<StateRequest, ClosedStreams> LIST_CLOSED =
             new RpcMethod<>("ingest_list_closed", StateRequest.class, ClosedStreams.class);
     /** Any holder answers. */

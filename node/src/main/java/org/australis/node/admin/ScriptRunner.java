@@ -50,7 +50,7 @@ final class ScriptRunner {
         this.listingAdmission = new ListingAdmission(catalog, "the scripts with SHOW");
         this.topology = new RegionTopology(endpoint.config(), catalog);
         this.schemaStatements = new SchemaStatements(endpoint, catalog, committer, streams, statusFetcher);
-        this.streamStatements = new StreamStatements(endpoint.config(), streams);
+        this.streamStatements = new StreamStatements(endpoint.config(), catalog, streams);
         this.measurementDeadlineNanos = endpoint.monotonicNanos() + MEASUREMENT_TIMEOUT_NANOS;
     }
 
@@ -135,12 +135,8 @@ final class ScriptRunner {
                 readAuthorizedState(guard)
                         .thenCompose(snapshot ->
                                 streamStatements.createStreams(castAll(group, Statement.CreateStream.class), snapshot));
-            case Statement.AlterStream _ ->
-                catalog.trySynchronize()
-                        .thenCompose(snapshot ->
-                                streamStatements.alterStreams(castAll(group, Statement.AlterStream.class), snapshot));
-            case Statement.AlterSite site ->
-                catalog.trySynchronize().thenCompose(snapshot -> streamStatements.alterSite(site, snapshot));
+            case Statement.AlterStream _ -> streamStatements.alterStreams(castAll(group, Statement.AlterStream.class));
+            case Statement.AlterSite site -> streamStatements.alterSite(site);
             case Statement.ForceRecovery recovery ->
                 readAuthorizedState(guard).thenCompose(snapshot -> streamStatements.forceRecovery(recovery, snapshot));
             case Statement.Show show ->

@@ -5,9 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.australis.catalog.CatalogSnapshot;
+import org.australis.catalog.ReplicatedCatalog;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.config.ClusterConfig;
@@ -25,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs CREATE STREAM, ALTER STREAM and ALTER SITE. A group of statements on one table succeeds or fails as a whole. */
 final class StreamStatements {
     private final ClusterConfig config;
+    private final ReplicatedCatalog catalog;
     private final StreamAdministration streams;
 
-    StreamStatements(ClusterConfig config, StreamAdministration streams) {
+    StreamStatements(ClusterConfig config, ReplicatedCatalog catalog, StreamAdministration streams) {
+        this.catalog = catalog;
         this.config = config;
         this.streams = streams;
     }
@@ -54,7 +59,67 @@ final class StreamStatements {
                         .toList());
     }
 
-    CompletableFuture<List<StatementResult>> alterStreams(
+    /** It needs the catalog's leader only if this node's copy lacks one of the streams. */
+    CompletableFuture<List<StatementResult>> alterStreams(List<Statement.AlterStream> statements) {
+        return catalog.trySynchronize()
+                .thenCompose(copy -> hasStreams(copy, statements)
+                        ? CompletableFuture.completedFuture(copy)
+                        : locateFailure(
+                                statements,
+                                Futures.prefixError(
+                                        catalog.synchronize(ReplicatedCatalog.LOOKUP_TIMEOUT_NANOS),
+                                        "a stream is not in this node's copy of the catalog, which may be stale")))
+                .thenCompose(snapshot -> alterListedStreams(statements, snapshot));
+    }
+
+    /** Changes the streams in this node's copy at once, but has a result only when the leader has confirmed that there are no others. */
+    CompletableFuture<List<StatementResult>> alterSite(Statement.AlterSite statement) {
+        return catalog.trySynchronize().thenCompose(copy -> {
+            CompletableFuture<List<StatementResult>> attempt = CompletableFuture.completedFuture(copy)
+                    .thenCompose(snapshot -> alterListedSite(statement, snapshot));
+            return locateFailure(
+                            List.of(statement),
+                            Futures.prefixError(
+                                    catalog.readCommittedState(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS),
+                                    "at most the streams of site '" + statement.site()
+                                            + "' in this node's copy of the catalog have changed, and that copy may be stale"))
+                    .thenCompose(committed -> listSiteStreams(committed, statement)
+                                    .equals(listSiteStreams(copy, statement))
+                            ? attempt
+                            : attempt.handle((_, _) -> true)
+                                    .thenCompose(_ -> catalog.synchronize(ReplicatedCatalog.CHANGE_TIMEOUT_NANOS))
+                                    .thenCompose(snapshot -> alterListedSite(statement, snapshot)));
+        });
+    }
+
+    private static boolean hasStreams(CatalogSnapshot snapshot, List<Statement.AlterStream> statements) {
+        TableEntry table = snapshot.find(TableEntry.KIND, statements.getFirst().table());
+        return table != null
+                && table.streams().stream()
+                        .map(TableEntry.Stream::name)
+                        .collect(Collectors.toSet())
+                        .containsAll(statements.stream()
+                                .map(Statement.AlterStream::name)
+                                .toList());
+    }
+
+    /** Returns the names of the statement's streams by table. */
+    private static Map<String, List<String>> listSiteStreams(CatalogSnapshot snapshot, Statement.AlterSite statement) {
+        Map<String, List<String>> namesByTable = new TreeMap<>();
+        for (TableEntry table : snapshot.list(TableEntry.KIND)) {
+            String tableName = table.definition().name();
+            List<String> names = table.streams().stream()
+                    .filter(stream -> stream.site().equals(statement.site()))
+                    .map(TableEntry.Stream::name)
+                    .toList();
+            if (!names.isEmpty() && (statement.table() == null || tableName.equals(statement.table()))) {
+                namesByTable.put(tableName, names);
+            }
+        }
+        return namesByTable;
+    }
+
+    private CompletableFuture<List<StatementResult>> alterListedStreams(
             List<Statement.AlterStream> statements, CatalogSnapshot snapshot) {
         Statement.AlterStream first = statements.getFirst();
         getStreamTable(first.table(), first.position(), snapshot);
@@ -65,26 +130,20 @@ final class StreamStatements {
                         statements,
                         streams.changeStreamStates(
                                 first.table(), names.stream().distinct().toList(), state))
-                .thenApply(done -> names.stream()
-                        .map(name -> StatementResults.createMessage("stream '" + name + "' is " + formatState(state)))
+                .thenApply(Set::copyOf)
+                .thenApply(closedNames -> names.stream()
+                        .map(name -> StatementResults.createMessage("stream '" + name + "' is "
+                                + formatState(closedNames.contains(name) ? StreamState.CLOSED : state)))
                         .toList());
     }
 
-    CompletableFuture<List<StatementResult>> alterSite(Statement.AlterSite statement, CatalogSnapshot snapshot) {
-        List<TableEntry> tables = statement.table() == null
-                ? snapshot.list(TableEntry.KIND)
-                : List.of(getStreamTable(statement.table(), statement.position(), snapshot));
-        StreamState state = convertAction(statement.action());
-        Map<String, List<String>> namesByTable = new TreeMap<>();
-        for (TableEntry table : tables) {
-            List<String> names = table.streams().stream()
-                    .filter(stream -> stream.site().equals(statement.site()))
-                    .map(TableEntry.Stream::name)
-                    .toList();
-            if (!names.isEmpty()) {
-                namesByTable.put(table.definition().name(), names);
-            }
+    private CompletableFuture<List<StatementResult>> alterListedSite(
+            Statement.AlterSite statement, CatalogSnapshot snapshot) {
+        if (statement.table() != null) {
+            getStreamTable(statement.table(), statement.position(), snapshot);
         }
+        StreamState state = convertAction(statement.action());
+        Map<String, List<String>> namesByTable = listSiteStreams(snapshot, statement);
         if (namesByTable.isEmpty()) {
             throw statement
                     .position()
@@ -92,9 +151,13 @@ final class StreamStatements {
                             AustralisException.Code.NOT_FOUND, "no stream has the site '" + statement.site() + "'");
         }
         return locateFailure(List.of(statement), streams.changeSiteState(namesByTable, state))
-                .thenApply(_ -> List.of(StatementResults.createMessage("site '" + statement.site() + "' is "
-                        + formatState(state) + "; streams: "
-                        + namesByTable.values().stream().mapToInt(List::size).sum())));
+                .thenApply(closedNames -> {
+                    int unclosedCount =
+                            namesByTable.values().stream().mapToInt(List::size).sum() - closedNames.size();
+                    return List.of(StatementResults.createMessage("site '" + statement.site() + "' is "
+                            + formatState(unclosedCount == 0 ? StreamState.CLOSED : state) + "; streams: "
+                            + (unclosedCount == 0 ? closedNames.size() : unclosedCount)));
+                });
     }
 
     CompletableFuture<List<StatementResult>> forceRecovery(

@@ -1,0 +1,89 @@
+package org.australis.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.core.time.Timestamps.SECOND;
+import static org.australis.simulation.ScriptedCluster.MARKERS;
+import static org.australis.simulation.ScriptedCluster.READINGS;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.australis.catalog.Transaction;
+import org.australis.catalog.metadata.QueryEntry;
+import org.australis.catalog.metadata.TableEntry;
+import org.australis.simulation.ScriptedCluster.Reading;
+import org.australis.simulation.workload.Topology;
+import org.australis.testkit.SimulatedProcess;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The catalog has entries that only an earlier release writes. */
+class UpgradedMembershipTest {
+    private final ScriptedCluster script = new ScriptedCluster(1, new Topology(4, 2, 1));
+
+    @Test
+    void staleConsumerStopsAtTheStartOfAStreamWithoutItsOwnFence() {
+        for (int stream = 1; stream <= 2; stream++) {
+            script.cluster.executeSql("CREATE STREAM '" + stream + "' INTO readings WITH (region = 'r4')");
+            script.startSource(READINGS, stream);
+        }
+        RecordReader reader = script.createQuery("stream_ids", "regions = 'r4,r1'", "SELECT stream_id FROM readings");
+        script.commitSegment(1, 0, 10);
+        script.commitSegment(2, 0, 10);
+        SimulatedProcess replica = script.world.getProcess(
+                script.cluster.listReplicas("stream_ids", -1).getFirst());
+        replica.kill();
+        script.world.runFor(10 * SECOND);
+        TableEntry table = script.cluster.getCatalog().get(TableEntry.KIND, READINGS);
+        List<TableEntry.Stream> streams = new ArrayList<>(table.streams());
+        streams.add(new TableEntry.Stream("3", "", "r4", 10 * SECOND, 1));
+        Transaction transaction = Transaction.create();
+        transaction.put(TableEntry.KIND, READINGS, new TableEntry(table.definition(), 1, streams));
+        commitTransaction(transaction);
+        script.commitSegment(1, 10, 30);
+        script.commitSegment(2, 10, 30);
+        script.world.runFor(SECOND);
+
+        script.world.getNetwork().isolate("r4");
+        replica.restart();
+        script.world.runFor(10 * SECOND);
+        script.world.getNetwork().heal();
+        script.world.runFor(5 * SECOND);
+        script.startSource(READINGS, 3);
+        script.commitSegment(3, 0, 30, new Reading(10, 0));
+        script.waitUntilStable(reader, 30);
+
+        assertThat(reader.formatStableValues()).containsExactly("[3]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "N1", withExceptions = AssertionError.class)
+    void scanThatWasEndedAloneReadsItsNextStream() {
+        script.createStream(READINGS, 1);
+        script.createStream(MARKERS, 2);
+        RecordReader reader = script.createQuery(
+                "stream_ids", "replicas = 2", "SELECT stream_id FROM readings UNION ALL SELECT stream_id FROM markers");
+        script.commitSegment(1, 0, 10);
+        script.cluster.executeSql("ALTER STREAM '2' INTO markers CLOSE");
+        QueryEntry query = script.cluster.getCatalog().get(QueryEntry.KIND, "stream_ids");
+        Transaction transaction = Transaction.create();
+        transaction.put(
+                QueryEntry.KIND,
+                query.name(),
+                query.withScans(List.of(
+                        query.scans().getFirst(),
+                        new QueryEntry.ScanAssignment(query.scans().getLast().deadlineNanos(), 0))));
+        commitTransaction(transaction);
+
+        script.createStream(MARKERS, 3);
+        script.commitSegment(3, 0, 20, new Reading(15, 0));
+        script.commitSegment(1, 10, 20);
+        script.waitUntilStable(reader, 20);
+
+        assertThat(reader.formatStableValues()).containsExactly("[3]");
+    }
+
+    private void commitTransaction(Transaction transaction) {
+        script.cluster.await(script.cluster.getNode("r2-n1").getCatalog().submit(transaction));
+        script.world.runFor(2 * SECOND);
+    }
+}
