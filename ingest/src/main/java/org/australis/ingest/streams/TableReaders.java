@@ -92,7 +92,7 @@ final class TableReaders {
     /** Returns {@code query} with no stream created after {@code snapshot} in the scans whose streams are all closed. */
     QueryEntry markEnded(CatalogSnapshot snapshot, QueryEntry query, Map<String, TableFence> fencesByTable) {
         Match match = matches.stream()
-                .filter(candidate -> candidate.query().id() == query.id())
+                .filter(candidate -> candidate.query().name().equals(query.name()))
                 .findFirst()
                 .orElseThrow();
         List<QueryEntry.ScanAssignment> assignments = new ArrayList<>();
