@@ -46,6 +46,9 @@ final class OperatorPipeline implements Pipeline {
     private long pendingOutputBytes;
     private long lastBoundary;
     private long sharedBytes;
+    /** The state before the current step. A fork of state that met the quota can be larger, and no shorter step would help. */
+    private long initialStateBytes;
+
     private boolean hasAcceptedRows;
     /** Whether the running step can be abandoned and repeated. */
     private boolean isStepRepeatable;
@@ -133,6 +136,7 @@ final class OperatorPipeline implements Pipeline {
             boolean isSingleTimestamp = boundary <= from + 1;
             isStepRepeatable = canOverflow && !(isSingleTimestamp && allowsLargeOutput);
             Operator[] backup = isStepRepeatable ? forkOperators() : operators;
+            initialStateBytes = estimateStateBytes();
             try {
                 for (PortBatch batch : input) {
                     accept(
@@ -157,6 +161,7 @@ final class OperatorPipeline implements Pipeline {
                 }
             } finally {
                 isStepRepeatable = false;
+                initialStateBytes = 0;
             }
         }
     }
@@ -219,7 +224,7 @@ final class OperatorPipeline implements Pipeline {
 
     private void checkMemoryQuota() {
         long stateBytes = estimateStateBytes();
-        boolean exceedsQuota = stateBytes + pendingOutputBytes > graph.memoryQuotaBytes();
+        boolean exceedsQuota = stateBytes + pendingOutputBytes > Math.max(graph.memoryQuotaBytes(), initialStateBytes);
         if (isStepRepeatable && (exceedsQuota || pendingOutputBytes > chunkBytes)) {
             throw new StepOverflow();
         }
