@@ -113,7 +113,7 @@ class QueryStatusTest {
 
     /** In these seeds, overlapping faults delay every replica's report of the stall beyond {@code max_delay}. */
     @ParameterizedTest
-    @ValueSource(longs = {8810784, 8811038, 8810304})
+    @ValueSource(longs = {8810784, 8811038, 8810304, 7730077})
     void subscriberReportsAStallByItself(long seed) {
         new RandomSimulation(seed, FaultKind.ALL, true).run();
     }

@@ -436,8 +436,14 @@ public final class QuerySubscription {
         if (query != null && receiver != null && feed != null) {
             List<MissingInput> cause = receiver.findStallCause(
                     query.maxDelayNanos(), describeOutput(query, MissingInput.Cause.ABSENT, feed.getStableFrontier()));
+            // Output without an origin postpones a stall, but is no evidence that the output is current.
+            long overdueOriginNanos = endpoint.monotonicNanos() - query.maxDelayNanos() + POLL_PERIOD_NANOS;
+            boolean hasLiveOutputJustStopped = cause != null
+                    && cause.isEmpty()
+                    && receiver.getNewestOriginNanos() < overdueOriginNanos
+                    && receiver.getNewestOriginNanos() > overdueOriginNanos - query.maxDelayNanos();
             statusTracker.recordBacklog(
-                    receiver.isBehind(query.maxDelayNanos())
+                    receiver.isBehind(query.maxDelayNanos()) || hasLiveOutputJustStopped
                             ? describeOutput(query, MissingInput.Cause.BACKLOG, feed.getStableFrontier())
                             : null);
             if (cause != null && cause.isEmpty() && isOutputOverdue(receiver, query.maxDelayNanos())) {

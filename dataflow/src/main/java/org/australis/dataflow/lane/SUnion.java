@@ -92,12 +92,12 @@ public final class SUnion {
 
     /** As {@link #recordChange}, but a span within {@code resultLookback} of the newest input counts as live, however old it is. */
     public void recordLineageChange(Span span, long originNanos, long resultLookback) {
+        // The revised output passes this origin on, so one after that of the newest input would hide a stall.
+        long dueOriginNanos = Math.min(
+                environment.clock().monotonicNanos() - timeline.getDeadlineNanos(),
+                timeline.findOrigin(Timestamps.subtract(timeline.getLiveFrontier(), 1)));
         boolean affectsLiveResult = Timestamps.add(span.to(), resultLookback) >= timeline.getLiveFrontier();
-        recordChange(
-                span,
-                affectsLiveResult
-                        ? Math.max(originNanos, environment.clock().monotonicNanos() - timeline.getDeadlineNanos())
-                        : originNanos);
+        recordChange(span, affectsLiveResult ? Math.max(originNanos, dueOriginNanos) : originNanos);
     }
 
     /** Recomputes the frontiers after the events of this turn of the event loop. */
