@@ -65,7 +65,7 @@ public final class QuerySubscription {
     private final NavigableMap<Long, FeedReceiver> successors = new TreeMap<>();
 
     private long connectNanos;
-    /** When a segment without an origin last extended the output. */
+    /** When a stable segment without a recent origin last extended the output. */
     private long lastBacklogNanos = Long.MIN_VALUE;
 
     private long outputEnd = Timestamps.BEGINNING;
@@ -284,7 +284,10 @@ public final class QuerySubscription {
         @Override
         public void onSegment(Segment segment, List<Span> changedSpans, long originNanos, boolean isLive) {
             Objects.requireNonNull(sequencer).recordSegment(segment, changedSpans, originNanos);
-            if (originNanos == OriginTimeline.NO_ORIGIN && segment.to() > outputEnd) {
+            if (segment.isStable()
+                    && segment.to() > outputEnd
+                    && query != null
+                    && originNanos < endpoint.monotonicNanos() - query.maxDelayNanos()) {
                 lastBacklogNanos = endpoint.monotonicNanos();
             }
             outputEnd = Math.max(outputEnd, segment.to());
@@ -462,7 +465,7 @@ public final class QuerySubscription {
         long timeoutNanos = maxDelayNanos - POLL_PERIOD_NANOS;
         return live.getNewestOriginNanos() != OriginTimeline.NO_ORIGIN
                 && endpoint.monotonicNanos() - Math.max(live.getNewestOriginNanos(), lastBacklogNanos) > timeoutNanos
-                && !live.isBehind(timeoutNanos);
+                && !(statusTracker.isStalled() ? live.isProducerBusy() : live.isBehind(timeoutNanos));
     }
 
     private void deliverEvents() {
