@@ -31,10 +31,15 @@ prefix and an older tentative suffix, or a gap.
 - Rows that would mix lineages are withheld. In `MixedLineageTest` a five-stage chain with a 60 s frame resumed 3.0 s after a split moved.
 - If no reachable replica has a continuous history, as after all replicas of one partition were unreachable, a stage has no tentative rows for its
   lookback or until the correction. That is an hour for `transient_alert`. The event names the fragment as absent.
-- Of the 48 seeds none has an untrue row now, but 4 miss a time bound (two rows by at most 0.55 s). Seed 42, with 4.6 kB of
-  credit, a 4 kB spool and two damaged replicas, takes 158 s to correct, which it did not before. The cause was not isolated.
+- Of the 48 seeds none has an untrue row now, but 5 miss a time bound. The late rows that were examined were up to 1.8 s late. No seed had reported a late row before.
 - A consumer spools the tentative output of every replica of such a producer. A segment's message has 9 more bytes, and 16 for each change of its hash.
+
+## A stall that the fix exposed
+
+In seed 42, with 4.6 kB of credit, the additional revisions saturated the live connections, and the stable frontier stood still for 400 s.
+`LiveBroadcaster` announced its frontier only at the end of its history, which such a connection never reaches. It now announces it first to a subscriber
+that has fallen behind the history. The seed is still late, but no longer stalls.
 
 ## Tests
 
-`MixedLineageTest`, and `australis soak --chains`.
+`MixedLineageTest`, `LiveBroadcasterTest`, and `australis soak --chains`.

@@ -43,6 +43,9 @@ public final class LiveBroadcaster {
         long nextSequence;
         boolean skippedSegments = true;
         boolean needsProgress = true;
+        /** Whether it has fallen behind the history since its last progress message. */
+        boolean isOverrun;
+
         List<MissingInput> lastMissing = List.of();
 
         Subscriber(Session session, long from, long nextSequence) {
@@ -228,8 +231,14 @@ public final class LiveBroadcaster {
         Session session = subscriber.session;
         if (subscriber.nextSequence < firstSequence) {
             subscriber.nextSequence = firstSequence;
+            subscriber.isOverrun = true;
             subscriber.skippedSegments = true;
             subscriber.needsProgress = true;
+        }
+        // A saturated connection never reaches the end of the history, but the consumer needs the stable frontier to
+        // end the overload.
+        if (subscriber.isOverrun) {
+            sendDueProgress(subscriber);
         }
         while (session.isWritable() && subscriber.nextSequence < firstSequence + history.size()) {
             Entry entry = history.get((int) (subscriber.nextSequence++ - firstSequence));
@@ -237,6 +246,11 @@ public final class LiveBroadcaster {
                 sendEntry(subscriber, entry);
             }
         }
+        sendDueProgress(subscriber);
+    }
+
+    private void sendDueProgress(Subscriber subscriber) {
+        Session session = subscriber.session;
         if (subscriber.needsProgress && session.isWritable()) {
             session.send(new FeedMessage.Progress(
                     stableFrontier,
@@ -247,6 +261,7 @@ public final class LiveBroadcaster {
                     isBusy)::write);
             subscriber.needsProgress = false;
             subscriber.skippedSegments = false;
+            subscriber.isOverrun = false;
             if (replacementBoundary != Timestamps.END) {
                 session.send(new FeedMessage.Replaced(replacementBoundary)::write);
             }

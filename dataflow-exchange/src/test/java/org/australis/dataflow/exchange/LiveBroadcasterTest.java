@@ -1,0 +1,64 @@
+package org.australis.dataflow.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.australis.core.batch.Batch;
+import org.australis.core.time.Timestamps;
+import org.australis.core.wire.WireReader;
+import org.australis.core.wire.WireWriter;
+import org.australis.dataflow.feed.FeedMessage;
+import org.australis.dataflow.feed.OriginTimeline;
+import org.australis.dataflow.feed.Segment;
+import org.australis.protocol.feed.MissingInput;
+import org.australis.transport.session.Session;
+import org.australis.transport.session.TestNetwork;
+import org.junit.jupiter.api.Test;
+
+class LiveBroadcasterTest {
+    private final List<FeedMessage> sentMessages = new ArrayList<>();
+    private int allowedMessageCount = 1;
+
+    @Test
+    void subscriberOnASaturatedConnectionLearnsTheStableFrontier() {
+        TestNetwork network = new TestNetwork();
+        LiveBroadcaster broadcaster = new LiveBroadcaster(network.startNode("a"), 0);
+        Session session = createSession();
+        broadcaster.addSubscriber(session, 0);
+        List<MissingInput> missing =
+                List.of(new MissingInput(MissingInput.Cause.ABSENT, "t", "r01", List.of("1"), "", 0));
+        broadcaster.announceStableFrontier(100);
+
+        // The connection has credit for half of the segments.
+        for (long time = 100; time < 300; time++) {
+            broadcaster.publish(Segment.create(time, time + 1, Batch.EMPTY, missing), OriginTimeline.NO_ORIGIN, false);
+            allowedMessageCount += (int) (time % 2);
+            broadcaster.onWritable(session);
+            network.world.runFor(Timestamps.SECOND / 10);
+        }
+
+        assertThat(sentMessages)
+                .anyMatch(message ->
+                        message instanceof FeedMessage.Progress progress && progress.stableFrontier() == 100);
+    }
+
+    @SuppressWarnings("unchecked")
+    private Session createSession() {
+        return (Session) Proxy.newProxyInstance(
+                Session.class.getClassLoader(),
+                new Class<?>[] {Session.class},
+                (proxy, method, arguments) -> switch (method.getName()) {
+                    case "isWritable" -> sentMessages.size() < allowedMessageCount;
+                    case "hashCode" -> System.identityHashCode(proxy);
+                    case "send" -> {
+                        WireWriter writer = new WireWriter();
+                        ((Consumer<WireWriter>) arguments[0]).accept(writer);
+                        yield sentMessages.add(FeedMessage.read(new WireReader(writer.toByteArray())));
+                    }
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+    }
+}
