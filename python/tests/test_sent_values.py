@@ -1,5 +1,6 @@
 """A call that returns has committed exactly the rows and values that it was given."""
 
+import itertools
 from collections.abc import Iterator
 from typing import Any
 
@@ -38,8 +39,9 @@ def test_nullable_integers_keep_every_digit(client: Client, kind: str) -> None:
     assert [row["id"] for row in read_values(client, f"{kind}_all")] == [SOURCE_ID, None]
 
 
-def test_integer_that_pandas_has_rounded_is_refused(client: Client) -> None:
-    writer = create_table(client, "rounded_ids", "id BIGINT")
+@pytest.mark.parametrize("column_type", ["BIGINT", "DECIMAL(18, 0)", "VARCHAR"])
+def test_integer_that_pandas_has_rounded_is_refused(client: Client, column_type: str) -> None:
+    writer = create_table(client, f"rounded_{column_type[:3].lower()}", f"id {column_type}")
     with pytest.raises(AustralisError, match="Int64"):
         writer.send_rows(pd.DataFrame({"ts": TIMES, "id": [SOURCE_ID, None]}))
 
@@ -70,6 +72,34 @@ def test_repeated_call_sends_the_rows_of_a_consumed_iterator(client: Client) -> 
     writer.send_rows(rows, until=START + 3 * SECOND)
     writer.close_streams()
     assert [row["id"] for row in read_values(client, "repeated_iterator_all")] == [0, 1, 2]
+
+
+def test_repeated_slice_of_an_iterator_is_refused(client: Client) -> None:
+    writer = create_table(client, "sliced_iterator", "id BIGINT")
+    rows = generate_rows()
+    with pytest.raises(AustralisError, match="not before until"):
+        writer.send_rows(itertools.islice(rows, 1), until=START)
+    with pytest.raises(AustralisError, match="consumed"):
+        writer.send_rows(itertools.islice(rows, 1))
+
+
+def test_repeated_call_sends_the_rows_of_a_sized_iterator(client: Client) -> None:
+    rows = generate_rows()
+
+    class ProgressBar:
+        def __iter__(self) -> Iterator[dict[str, Any]]:
+            return rows
+
+        def __len__(self) -> int:
+            return 3
+
+    writer = create_table(client, "sized_iterator", "id BIGINT")
+    wrapper = ProgressBar()
+    with pytest.raises(AustralisError, match="not before until"):
+        writer.send_rows(wrapper, until=START)
+    writer.send_rows(wrapper, until=START + 3 * SECOND)
+    writer.close_streams()
+    assert len(read_values(client, "sized_iterator_all")) == 3
 
 
 def test_iterator_that_has_raised_is_refused(client: Client) -> None:

@@ -120,11 +120,12 @@ def _encode_column(column: Column, values: "pd.Series[Any]") -> JsonObject | lis
     if column.kind == "TIMESTAMP":
         times = convert_to_times(values)
         return _pack_array("timestamp", times.to_numpy().astype("<i8"), times)
+    needs_digits = column.kind not in ("DOUBLE", "REAL")
+    if needs_digits and values.dtype.kind == "f" and (values.abs() >= _FIRST_AMBIGUOUS_FLOAT).any():
+        raise AustralisError(
+            "invalid", f"column {column.name!r}: a float of 2**53 or more has lost digits; use the dtype Int64"
+        )
     if column.kind in _NUMERIC_KINDS and values.dtype.kind == "f":
-        if column.kind == "BIGINT" and (values.abs() >= _FIRST_AMBIGUOUS_FLOAT).any():
-            raise AustralisError(
-                "invalid", f"column {column.name!r}: a float of 2**53 or more has lost digits; use the dtype Int64"
-            )
         # In a nullable or Arrow dtype, NaN is not missing.
         floats = pd.Series(values.to_numpy("<f8", na_value=np.nan))
         return _pack_array("float64", floats.to_numpy("<f8", na_value=0), floats)

@@ -1,7 +1,9 @@
 """Makes a call repeatable although its rows can be iterated only once."""
 
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Iterable, Mapping, Sequence, ValuesView
 from typing import Any
+
+import pandas as pd
 
 from australis._encoding import ConvertibleTable, Rows
 from australis._errors import AustralisError
@@ -17,19 +19,17 @@ class IteratorBuffer:
 
     def read_rows(self, rows: Rows) -> Rows:
         """Return all rows of `rows`, including those that a failed call has consumed, or raise if they are unknown."""
-        if isinstance(rows, Sized | ConvertibleTable):
+        if isinstance(rows, Sequence | ValuesView | pd.DataFrame | ConvertibleTable):
             return rows
-        failed_source, failed_rows = self._source, self._rows
-        self._source, self._rows = rows, None
-        self._rows = list(rows)
-        if failed_source is None or failed_rows == []:
-            return self._rows
-        continues_source = rows is failed_source and isinstance(rows, Iterator)
-        if self._rows and not continues_source:
-            return self._rows
-        # An iterator that yields again may have been rewound or extended.
-        self._source, self._rows = failed_source, None if self._rows else failed_rows
-        if rows is not failed_source or self._rows is None:
+        if self._source is None or self._rows == []:
+            self._source, self._rows = rows, None
+            self._rows = list(rows)
+        elif rows is self._source and self._rows is not None:
+            # An iterator that yields again may have been rewound or extended.
+            failed_rows, self._rows = self._rows, None
+            if not list(rows):
+                self._rows = failed_rows
+        if rows is not self._source or self._rows is None:
             raise AustralisError("invalid", "a failed call has consumed rows of an iterator; pass all rows as a list")
         return self._rows
 
