@@ -87,7 +87,10 @@ class TemporalJoinTest {
         // Each entry has its own chunk, so the first reading is trimmed alone.
         ScriptedCluster script =
                 startCluster(4, Capacities.DEFAULT.withDiskSizes(1, Capacities.DEFAULT.spoolQuotaBytes()));
-        script.commitSegment(2, 0, 3 * MONTH_SECONDS, new Reading(1, 7), new Reading(2 * MONTH_SECONDS, 8));
+        script.commitSegment(2, 0, 2 * MONTH_SECONDS + 1, new Reading(1, 7), new Reading(2 * MONTH_SECONDS, 8));
+        // This version would expire the earlier ones if the table had a retention.
+        script.commitSegment(
+                2, 2 * MONTH_SECONDS + 1, 3 * MONTH_SECONDS, new Reading(3 * MONTH_SECONDS - 4 * 24 * 3600, 9));
         script.commitSegment(1, 0, 10, new Reading(5, 0));
         script.world.runFor(60 * SECOND);
         // A boundary alone expires nothing, so a reading lies in the older half of the 7 days that are retained.
