@@ -118,6 +118,27 @@ final class ChunkDirectory {
         return syncRange(new SyncedRange(storage, rangeDirectory));
     }
 
+    /** Returns the index after the last chunk, or {@code Long.MAX_VALUE} if that chunk is damaged or may be lost. */
+    long findIntactEnd(long lastSyncedStart) {
+        List<String> names = storage.list(path).stream()
+                .filter(name -> name.endsWith(SUFFIX))
+                .toList();
+        if (lastSyncedStart == 0
+                || names.isEmpty()
+                || !getChunkPath(lastSyncedStart).equals(path + "/" + names.getLast())) {
+            return Long.MAX_VALUE;
+        }
+        try {
+            Chunk chunk = Chunk.open(storage, getChunkPath(lastSyncedStart), 0);
+            long endIndex = chunk.getEndIndex();
+            chunk.unload();
+            return endIndex;
+        } catch (AustralisException | UncheckedIOException _) {
+            // Opening the log meets the same error, and handles it.
+            return Long.MAX_VALUE;
+        }
+    }
+
     /** A new range must be durable before a checkpoint, since its absence then counts as damage. */
     private SyncedRange syncRange(SyncedRange range) {
         Storage.File file = storage.open(range.getPath());

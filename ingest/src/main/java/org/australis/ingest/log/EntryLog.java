@@ -108,6 +108,14 @@ public final class EntryLog {
         updateBounds();
     }
 
+    /** Returns the index after a stored log if its end is intact, and otherwise {@code Long.MAX_VALUE}. */
+    public static long findIntactEnd(Storage storage, String path, String rangeDirectory) {
+        return SyncedRange.exists(storage, rangeDirectory)
+                ? new ChunkDirectory(storage, path, () -> () -> {})
+                        .findIntactEnd(new SyncedRange(storage, rangeDirectory).getLast())
+                : Long.MAX_VALUE;
+    }
+
     public long getLastIndex() {
         return activeChunk.getEndIndex() - 1;
     }

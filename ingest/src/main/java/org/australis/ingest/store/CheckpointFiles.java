@@ -23,15 +23,16 @@ final class CheckpointFiles {
     private long fallbackIndex;
     private long requestedFallbackIndex;
 
-    CheckpointFiles(Environment environment, String directory) {
+    /** A checkpoint is written after its entries are synced, so one that reaches {@code logEndIndex} is from another time. */
+    CheckpointFiles(Environment environment, String directory, long logEndIndex) {
         Storage storage = environment.storage();
         String path = directory + "/checkpoint";
         String fallbackPath = directory + "/checkpoint-fallback";
         file = new SnapshotFile(storage, path, FileFormats.INGEST_CHECKPOINT, environment.scheduler());
         fallbackFile = new SnapshotFile(storage, fallbackPath, FileFormats.INGEST_CHECKPOINT, environment.scheduler());
-        PartitionState state = readState(file, damage -> UnrepairedFiles.addFile(storage, path, damage));
-        PartitionState fallbackState =
-                readState(fallbackFile, damage -> RecordFile.quarantineFile(storage, fallbackPath, damage));
+        PartitionState state = readState(file, logEndIndex, damage -> UnrepairedFiles.addFile(storage, path, damage));
+        PartitionState fallbackState = readState(
+                fallbackFile, logEndIndex, damage -> RecordFile.quarantineFile(storage, fallbackPath, damage));
         index = state.getLastIndex();
         if (index > 0 && !SyncedRange.exists(storage, directory) && hasSyncMarker(storage, path)) {
             // Only the first release wrote checkpoints without a range, and its files have no sync marker.
@@ -90,8 +91,15 @@ final class CheckpointFiles {
         return source.hasSyncMarker();
     }
 
-    private static PartitionState readState(SnapshotFile source, Consumer<AustralisException> damageHandler) {
+    private static PartitionState readState(
+            SnapshotFile source, long logEndIndex, Consumer<AustralisException> damageHandler) {
         byte[] bytes = PartitionStore.readSnapshot(source, damageHandler);
-        return bytes == null ? new PartitionState() : PartitionState.decode(bytes);
+        PartitionState state = bytes == null ? new PartitionState() : PartitionState.decode(bytes);
+        if (state.getLastIndex() < logEndIndex) {
+            return state;
+        }
+        damageHandler.accept(AustralisException.corrupt("the checkpoint covers entry " + state.getLastIndex()
+                + ", but the log ends before entry " + logEndIndex));
+        return new PartitionState();
     }
 }

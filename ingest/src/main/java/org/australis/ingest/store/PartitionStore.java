@@ -55,7 +55,8 @@ public final class PartitionStore {
     /** Opens or creates the copy in {@code directory}. Call {@link #flush} and wait for it before appending. */
     public PartitionStore(Environment environment, String directory, TableDefinition table, long maxChunkBytes) {
         this.table = table;
-        checkpoints = new CheckpointFiles(environment, directory);
+        checkpoints = new CheckpointFiles(
+                environment, directory, EntryLog.findIntactEnd(environment.storage(), directory + "/log", directory));
         committed = checkpoints.getRecoveredState();
         log = new EntryLog(
                 environment,
