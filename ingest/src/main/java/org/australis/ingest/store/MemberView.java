@@ -10,6 +10,7 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
@@ -23,6 +24,7 @@ import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.StreamState;
 import org.australis.ingest.log.EntryLog;
+import org.australis.ingest.log.EntryRange;
 import org.australis.ingest.log.LogEntry;
 import org.australis.ingest.state.Coverage;
 import org.australis.ingest.state.PartitionState;
@@ -38,6 +40,7 @@ public final class MemberView implements PartitionView {
     private static final long RESULT_IDLE_TIMEOUT_NANOS = 600 * Timestamps.MILLISECOND;
     private static final int STEP_CACHE_COUNT = 64;
     private static final int STEP_BYTES_PER_ROW = 128;
+    private static final int BACKLOG_READ_BYTES = 8 << 20;
 
     private record Arrival(int[] streamIndexes, long from, long to, long originNanos) {}
 
@@ -165,13 +168,36 @@ public final class MemberView implements PartitionView {
     @Override
     public CompletableFuture<Supplier<Batch>> readBacklog(long from, long to) {
         requireRetained(from, to);
-        return Futures.collectAll(store.findCommittedRanges(from, to).stream()
+        return readRanges(store.findCommittedRanges(from, to, BACKLOG_READ_BYTES), from, to, List.of());
+    }
+
+    /** The entries that overlap a span can be far larger than its rows, so each group of them is sliced before the next is read. */
+    private CompletableFuture<Supplier<Batch>> readRanges(
+            List<EntryRange> ranges, long from, long to, List<Batch> earlierSlices) {
+        int rangeCount = 0;
+        long byteCount = 0;
+        while (rangeCount < ranges.size() && byteCount < BACKLOG_READ_BYTES) {
+            byteCount += ranges.get(rangeCount++).byteCount();
+        }
+        List<EntryRange> remainingRanges = ranges.subList(rangeCount, ranges.size());
+        return Futures.collectAll(ranges.subList(0, rangeCount).stream()
                         .map(store.getLog()::readEntries)
                         .toList())
-                .thenApply(ranges -> () -> Batch.concatenate(ranges.stream()
-                        .flatMap(List::stream)
-                        .map(entry -> entry.decodeRows().slice(from, to))
-                        .toList()));
+                .thenCompose(entries -> {
+                    Supplier<List<Batch>> slicer = () -> Stream.concat(
+                                    earlierSlices.stream(),
+                                    entries.stream()
+                                            .flatMap(List::stream)
+                                            .map(entry -> entry.decodeRows().slice(from, to)))
+                            .toList();
+                    if (remainingRanges.isEmpty()) {
+                        return CompletableFuture.<Supplier<Batch>>completedFuture(
+                                () -> Batch.concatenate(slicer.get()));
+                    }
+                    return scheduler
+                            .offloadInBackground(slicer)
+                            .thenCompose(slices -> readRanges(remainingRanges, from, to, slices));
+                });
     }
 
     @Override

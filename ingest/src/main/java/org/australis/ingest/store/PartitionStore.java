@@ -313,8 +313,8 @@ public final class PartitionStore {
         return Batch.concatenate(batches.reversed());
     }
 
-    /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges. */
-    List<EntryRange> findCommittedRanges(long from, long to) {
+    /** Returns the committed segments that may have rows in {@code [from, to)}, as ascending ranges of about {@code rangeBytes}. */
+    List<EntryRange> findCommittedRanges(long from, long to, int rangeBytes) {
         SpanSet indexes = new SpanSet();
         log.visitSegments(0, from, to, (index, _) -> {
             if (index <= committed.getLastIndex()) {
@@ -327,7 +327,7 @@ public final class PartitionStore {
             for (long index = run.from();
                     index < run.to();
                     index = ranges.getLast().endIndex()) {
-                ranges.add(log.findRange(index, run.to(), Integer.MAX_VALUE));
+                ranges.add(log.findRange(index, run.to(), rangeBytes));
             }
         }
         return ranges;

@@ -2,10 +2,13 @@ package org.australis.ingest.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
@@ -15,6 +18,7 @@ import org.australis.core.schema.DataType;
 import org.australis.core.schema.Field;
 import org.australis.core.schema.Schema;
 import org.australis.core.schema.TableDefinition;
+import org.australis.core.time.Timestamps;
 import org.australis.ingest.PartitionView;
 import org.australis.ingest.log.EncodedEntry;
 import org.australis.ingest.log.LogEntry;
@@ -39,23 +43,50 @@ class WideRowStepTest {
         checkSteps(1, 1_000_000, SEGMENT_ROW_COUNT, true);
     }
 
+    @Test
+    void replayDoesNotHoldAllOverlappingSegments() {
+        SimulatedWorld world = new SimulatedWorld(1);
+        Schema schema = new Schema(List.of(new Field("ts", DataType.TIMESTAMP), new Field("text", DataType.VARCHAR)));
+        int streamCount = 60;
+        PartitionStore store = createStore(world, schema, streamCount);
+        for (int index = 0; index < streamCount; index++) {
+            store.append(createSegment(schema, index, 0, "x".repeat(100_000), false), null, PartitionView.NO_ORIGIN);
+        }
+        store.commit(store.getLog().getLastIndex());
+
+        Supplier<Batch> decoder = world.await(store.getView().readBacklog(3, 4), 60 * Timestamps.SECOND);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        Batch rows = decoder.get();
+
+        // Decoding allocates at least the size of the entries that are still held.
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(40 << 20);
+        assertThat(rows.rowCount()).isEqualTo(streamCount);
+    }
+
+    private static PartitionStore createStore(SimulatedWorld world, Schema schema, int streamCount) {
+        PartitionStore store = new PartitionStore(
+                world.addProcess("node", "region").start(),
+                "copy",
+                new TableDefinition("events", schema, false, 0, -1, -1, Map.of()),
+                4 << 20);
+        List<TableEntry.Stream> streams = IntStream.range(0, streamCount)
+                .mapToObj(index -> new TableEntry.Stream("s" + index, "", "region", 0, 0))
+                .toList();
+        store.append(EncodedEntry.encode(new LogEntry.StreamCreation(streams)), null, PartitionView.NO_ORIGIN);
+        return store;
+    }
+
     private static void checkSteps(int textColumnCount, int textLength, int rowCount, boolean hasEqualTimes) {
         List<Field> fields = new ArrayList<>(List.of(new Field("ts", DataType.TIMESTAMP)));
         IntStream.range(0, textColumnCount).forEach(index -> fields.add(new Field("c" + index, DataType.VARCHAR)));
         Schema schema = new Schema(fields);
-        PartitionStore store = new PartitionStore(
-                new SimulatedWorld(1).addProcess("node", "region").start(),
-                "copy",
-                new TableDefinition("events", schema, false, 0, -1, -1, Map.of()),
-                4 << 20);
-        store.append(
-                EncodedEntry.encode(
-                        new LogEntry.StreamCreation(List.of(new TableEntry.Stream("a", "", "region", 0, 0)))),
-                null,
-                PartitionView.NO_ORIGIN);
+        PartitionStore store = createStore(new SimulatedWorld(1), schema, 1);
         for (int from = 0; from < rowCount; from += SEGMENT_ROW_COUNT) {
             store.append(
-                    createSegment(schema, from, "x".repeat(textLength), hasEqualTimes), null, PartitionView.NO_ORIGIN);
+                    createSegment(schema, 0, from, "x".repeat(textLength), hasEqualTimes),
+                    null,
+                    PartitionView.NO_ORIGIN);
         }
 
         int readRowCount = 0;
@@ -69,7 +100,8 @@ class WideRowStepTest {
         assertThat(readRowCount).isEqualTo(rowCount);
     }
 
-    private static EncodedEntry createSegment(Schema schema, long from, String text, boolean hasEqualTimes) {
+    private static EncodedEntry createSegment(
+            Schema schema, int streamIndex, long from, String text, boolean hasEqualTimes) {
         BatchBuilder builder = new BatchBuilder(schema, SEGMENT_ROW_COUNT);
         for (int row = 0; row < SEGMENT_ROW_COUNT; row++) {
             long time = hasEqualTimes ? from : from + row;
@@ -80,7 +112,8 @@ class WideRowStepTest {
         }
         Batch rows = builder.buildWithTimeColumn(0);
         return SegmentRows.encode(
-                        LogEntry.Segment.describe(BitSet.valueOf(new long[] {1}), from, from + SEGMENT_ROW_COUNT, rows),
+                        LogEntry.Segment.describe(
+                                BitSet.valueOf(new long[] {1L << streamIndex}), from, from + SEGMENT_ROW_COUNT, rows),
                         rows)
                 .encoded();
     }
