@@ -52,6 +52,9 @@ final class Chunk {
     /** Built when the first row is due. Forks that race to build it get equal indexes. */
     private volatile @Nullable DeadlineIndex deadlineIndex;
 
+    /** 0 until it is first needed. */
+    private volatile long maxRowBytes;
+
     /**
      * Indexes a non-empty batch.
      *
@@ -132,6 +135,24 @@ final class Chunk {
 
     int getRowCount() {
         return rows.rowCount();
+    }
+
+    /** Returns an upper bound for the size of one row. */
+    long getMaxRowBytes() {
+        if (maxRowBytes == 0) {
+            long byteCount = Long.BYTES * (rows.columns().length + 1L);
+            for (Column column : rows.columns()) {
+                if (column instanceof Column.Bytes text) {
+                    int maxLength = 0;
+                    for (int row = 0; row < getRowCount(); row++) {
+                        maxLength = Math.max(maxLength, text.offsets()[row + 1] - text.offsets()[row]);
+                    }
+                    byteCount += maxLength;
+                }
+            }
+            maxRowBytes = byteCount;
+        }
+        return maxRowBytes;
     }
 
     int getBucketStart(int hash) {

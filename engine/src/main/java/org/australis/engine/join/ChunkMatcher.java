@@ -1,6 +1,7 @@
 package org.australis.engine.join;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.Arrays;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the pairs between two chunks. A matcher belongs to one operator. */
 final class ChunkMatcher {
     static final int MAX_ROUND_CANDIDATE_COUNT = 1 << 20;
+
+    /** Bounds a batch of combined rows, which can repeat one wide row in every pair. */
+    static final long MAX_COMBINED_BYTES = 2 << 20;
 
     private static final int BUFFER_CAPACITY = 1024;
     private static final int FIRST_ROUND_CANDIDATE_COUNT = 2;
@@ -47,7 +51,26 @@ final class ChunkMatcher {
                 left,
                 right,
                 range,
-                (pairs, count) -> output.accept(JoinOutput.combinePairs(left.rows, right.rows, pairs, count)));
+                dividePairs(
+                        left,
+                        right,
+                        (pairs, count) -> output.accept(JoinOutput.combinePairs(left.rows, right.rows, pairs, count))));
+    }
+
+    /** Returns a consumer that passes at most {@link #MAX_COMBINED_BYTES} of rows, or one pair, to {@code consumer} at a time. */
+    static PairConsumer dividePairs(Chunk left, Chunk right, PairConsumer consumer) {
+        return (pairs, count) -> {
+            int maxCount = (int) Math.max(1, MAX_COMBINED_BYTES / (left.getMaxRowBytes() + right.getMaxRowBytes()));
+            consumer.acceptPairs(pairs, Math.min(count, maxCount));
+            for (int first = maxCount; first < count; first += maxCount) {
+                int end = Math.min(count, first + maxCount);
+                consumer.acceptPairs(
+                        new RowPairs(
+                                Arrays.copyOfRange(pairs.leftRows(), first, end),
+                                Arrays.copyOfRange(pairs.rightRows(), first, end)),
+                        end - first);
+            }
+        };
     }
 
     /** Passes every pair to {@code consumer}. The smaller chunk probes the larger one. */

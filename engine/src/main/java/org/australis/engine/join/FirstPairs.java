@@ -55,6 +55,7 @@ final class FirstPairs {
 
     private final int leftRowColumn;
     private int remainingCapacity = MIN_COMPACTION_INTERVAL;
+    private long remainingBytes = ChunkMatcher.MAX_COMBINED_BYTES;
 
     FirstPairs(Program program, Batch left, FailureListener failures) {
         this.program = program;
@@ -75,12 +76,15 @@ final class FirstPairs {
         }
         columns[leftRowColumn] = new Column.Longs(
                 Arrays.stream(leftRows, 0, count).asLongStream().toArray(), null);
-        candidates.addRows(new Batch(count, pairs.times(), columns));
+        Batch added = new Batch(count, pairs.times(), columns);
+        candidates.addRows(added);
+        remainingBytes -= added.estimateBytes();
         remainingCapacity -= count;
-        if (remainingCapacity < 0) {
+        if (remainingCapacity < 0 || remainingBytes < 0) {
             Batch kept = removeFirstRows();
             candidates.addRows(kept);
             remainingCapacity = 2 * kept.rowCount() + MIN_COMPACTION_INTERVAL;
+            remainingBytes = kept.estimateBytes() + ChunkMatcher.MAX_COMBINED_BYTES;
         }
     }
 

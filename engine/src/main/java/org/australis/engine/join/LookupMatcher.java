@@ -59,12 +59,20 @@ final class LookupMatcher {
 
     /** Emits the result for {@code rows}. {@code timeColumn} may be -1 if the range of every part is unbounded. */
     void joinRows(Batch rows, int timeColumn, List<LookupSide.Part> parts, Consumer<Batch> output) {
-        int step = program.limit() == null
-                ? rows.rowCount()
-                : MAX_KEPT_PAIR_COUNT / program.limit().count();
-        for (int first = 0; first < rows.rowCount(); first += step) {
-            Batch range = rows.copyRange(first, Math.min(rows.rowCount(), first + step));
-            joinChunk(new Chunk(range, program.leftKeys(), timeColumn), parts, output);
+        FirstPairs.Program limit = program.limit();
+        long maxRowCount = rows.rowCount();
+        long maxBytes = Long.MAX_VALUE;
+        if (limit != null) {
+            long rightRowBytes = parts.stream()
+                    .mapToLong(part -> part.chunk().getMaxRowBytes())
+                    .max()
+                    .orElse(1);
+            maxBytes = ChunkMatcher.MAX_COMBINED_BYTES / limit.count();
+            maxRowCount = Math.max(1, Math.min(maxBytes / rightRowBytes, MAX_KEPT_PAIR_COUNT / limit.count()));
+        }
+        for (int first = 0, end; first < rows.rowCount(); first = end) {
+            end = (int) Math.min(rows.findRangeEnd(first, maxBytes), first + maxRowCount);
+            joinChunk(new Chunk(rows.copyRange(first, end), program.leftKeys(), timeColumn), parts, output);
         }
     }
 
@@ -111,13 +119,13 @@ final class LookupMatcher {
                 stored.rowCount(),
                 stored.times(),
                 Arrays.copyOf(stored.columns(), program.schema().size() - left.rows.columns().length));
-        ChunkMatcher.PairConsumer consumer = (pairs, count) -> {
+        ChunkMatcher.PairConsumer consumer = ChunkMatcher.dividePairs(left, part.chunk(), (pairs, count) -> {
             Batch combined = JoinOutput.combinePairs(left.rows, right, pairs, count);
             for (int index = 0; index < count; index++) {
                 matchTimes[pairs.leftRows()[index]] = combined.times()[index];
             }
             sink.accept(combined, pairs.leftRows());
-        };
+        });
         if (search != null) {
             search.findPairs(matcher, part, consumer);
         } else {
