@@ -39,12 +39,11 @@ final class OutputExpansion {
             // An array repeats each value that the state holds once.
             case PlanNode.WindowAggregate window when buildsArrays(window.calls()) -> window.slide();
             case PlanNode.GroupAggregate group when buildsArrays(group.calls()) -> findOutputPeriod(group);
-            // These reduce their input batch by batch, so its size does not matter.
             case PlanNode.WindowAggregate window ->
                 window.size() > window.slide() && window.phase() != PlanNode.WindowAggregate.Phase.PARTIAL
-                        ? window.slide()
-                        : Timestamps.END;
-            case PlanNode.GroupAggregate _, PlanNode.TopN _ -> Timestamps.END;
+                        ? Math.min(window.slide(), findSafeReductionDuration(node, inputDuration))
+                        : findSafeReductionDuration(node, inputDuration);
+            case PlanNode.GroupAggregate _, PlanNode.TopN _ -> findSafeReductionDuration(node, inputDuration);
             case PlanNode.WindowAssign window -> window.size() > window.slide() ? 0 : inputDuration;
             case PlanNode.IntervalJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
             case PlanNode.TemporalJoin join -> emitsPairs(join.type()) ? 0 : inputDuration;
@@ -56,6 +55,11 @@ final class OutputExpansion {
                         : inputDuration;
             default -> inputDuration;
         };
+    }
+
+    /** An operator that reduces expanded input batch by batch still holds a table of it for each pane or time of the step. */
+    private static long findSafeReductionDuration(PlanNode node, long inputDuration) {
+        return Math.max(inputDuration, StateGrowth.findTablePeriod(node));
     }
 
     /** Returns the distance between the result times of a node, or 0 if they are arbitrary. A step of that length cannot be divided. */

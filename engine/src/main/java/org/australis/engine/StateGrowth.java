@@ -30,7 +30,7 @@ record StateGrowth(long tablePeriod) {
                 + tableCount * (rows.columns().length + 1) * TABLE_BYTES_PER_COLUMN;
     }
 
-    private static long findTablePeriod(PlanNode node) {
+    static long findTablePeriod(PlanNode node) {
         long inputPeriod =
                 node.inputs().stream().mapToLong(StateGrowth::findTablePeriod).reduce(Timestamps.END, Math::min);
         return Math.min(

@@ -59,6 +59,21 @@ class StepSizeTest {
     }
 
     @Test
+    void windowCopiesOfABacklogMayExceedTheQuota() {
+        fixture.sendRows(0, 600, 5);
+        script.commitSegment(2, 0, 600);
+
+        RecordReader reader = script.createQuery("q", "start = 'earliest'", """
+                SELECT window_end, amount FROM (
+                    SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end, amount ORDER BY ts) AS row_rank
+                    FROM TABLE(HOP(TABLE readings, DESCRIPTOR(ts), INTERVAL '1' SECOND, INTERVAL '60' SECOND)))
+                WHERE row_rank <= 1 AND ts < TIMESTAMP '1970-01-01 00:00:01'""");
+        script.waitUntilStable(reader, 600);
+
+        assertThat(reader.getStableRows().size()).isEqualTo(300);
+    }
+
+    @Test
     void scanThatFailsInItsBacklogFailsItsQuery() {
         fixture.sendRows(0, 10, 1000);
         script.commitSegment(2, 0, 10);
