@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Factories for terms. */
 final class Terms {
+    private static final int MAX_FOLDED_TEXT_BYTES = 256;
+
     private Terms() {}
 
     static Class<?> getJavaType(DataType type) {
@@ -65,18 +67,30 @@ final class Terms {
         }
     }
 
-    /** A call that fails is kept, so that each row reports the failure. */
+    /**
+     * A call that fails is kept, so that each row reports the failure. So is one that expands its arguments to a long text, since
+     * no limit counts folded constants.
+     */
     private static Term foldConstants(Term.Invoke call) {
         Object[] values = call.arguments().stream()
                 .map(argument -> ((Term.Constant) argument).value())
                 .toArray();
         try {
-            return new Term.Constant(call.method().invoke(null, values), call.type());
+            Object result = call.method().invoke(null, values);
+            long argumentBytes =
+                    Stream.of(values).mapToLong(Terms::countTextBytes).sum();
+            return countTextBytes(result) > Math.max(MAX_FOLDED_TEXT_BYTES, argumentBytes)
+                    ? call
+                    : new Term.Constant(result, call.type());
         } catch (InvocationTargetException | IllegalAccessException exception) {
             if (exception.getCause() instanceof EvaluationException) {
                 return call;
             }
             throw new IllegalStateException("cannot evaluate " + call, exception);
         }
+    }
+
+    private static long countTextBytes(Object value) {
+        return value instanceof Text text ? text.to() - text.from() : 0;
     }
 }
