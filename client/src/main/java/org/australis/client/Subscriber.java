@@ -41,6 +41,7 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     private @Nullable QueryDescription query;
     private @Nullable AustralisException failure;
     private boolean paused;
+    private boolean isResumable = true;
     private boolean ended;
 
     Subscriber(ClientLoop loop, SubscriberMemory memory, Consumer<Object> closeListener) {
@@ -72,8 +73,7 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
     @Override
     public boolean hasNext() {
         synchronized (monitor) {
-            currentEventBytes = 0;
-            updateHeldBytes();
+            releaseEvent();
             loop.waitUntil(monitor, () -> !events.isEmpty() || ended);
             if (events.isEmpty() && failure != null) {
                 throw ClientLoop.copyError(failure);
@@ -91,11 +91,38 @@ public final class Subscriber implements Iterator<QueryEvent>, AutoCloseable {
             QueryEvent event = events.remove();
             currentEventBytes = estimateBytes(event);
             queuedBytes -= currentEventBytes;
-            if (paused && queuedBytes < MAX_QUEUED_BYTES / 2) {
-                paused = false;
-                subscription.resume();
-            }
+            resumeIfDrained();
             return event;
+        }
+    }
+
+    /** Declares that the caller no longer holds the last event, as {@link #hasNext} does. */
+    public void releaseEvent() {
+        synchronized (monitor) {
+            currentEventBytes = 0;
+            updateHeldBytes();
+        }
+    }
+
+    /** Returns whether this subscriber holds large events while the memory that a node's subscribers share is exhausted. */
+    public boolean isDelayingOthers() {
+        synchronized (monitor) {
+            return heldBytes > MAX_QUEUED_BYTES && !memory.hasCapacityFor(Long.MAX_VALUE);
+        }
+    }
+
+    /** While {@code isResumable} is false, reading the queued events does not resume a paused subscription. */
+    public void setResumable(boolean isResumable) {
+        synchronized (monitor) {
+            this.isResumable = isResumable;
+            resumeIfDrained();
+        }
+    }
+
+    private void resumeIfDrained() {
+        if (paused && isResumable && queuedBytes < MAX_QUEUED_BYTES / 2) {
+            paused = false;
+            subscription.resume();
         }
     }
 

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -132,6 +134,74 @@ class RequestMemoryTest {
                                                 .count())
                                         .sum())
                         .isEqualTo(20_000));
+    }
+
+    @Test
+    void idleSubscribersDelayNoOtherAndMissNothing() throws IOException {
+        client.executeSql("""
+                CREATE STREAM '0' INTO beams WITH (region = 'r01', start = 'earliest');
+                CREATE QUERY q WITH (replicas = 1, start = 'earliest') AS
+                SELECT snr, MAX(LPAD(CAST(snr AS VARCHAR), 1000, 'x')) AS label
+                FROM TABLE(TUMBLE(TABLE beams, DESCRIPTOR(ts), INTERVAL '15' SECOND)) GROUP BY window_start, window_end, snr""");
+        List<InputStream> idleBodies = IntStream.range(0, 6)
+                .mapToObj(_ -> HTTP.sendAsync(
+                                createRequest("/v1/queries/q/events").build(),
+                                HttpResponse.BodyHandlers.ofInputStream())
+                        .join()
+                        .body())
+                .toList();
+        writeRows(45_000);
+
+        assertThat(send(createRequest("/v1/queries/q/events"))
+                        .thenApply(response -> countStableLabels(response.body())))
+                .succeedsWithin(Duration.ofSeconds(60))
+                .isEqualTo(45_000L);
+        for (InputStream body : idleBodies) {
+            try (body) {
+                assertThat(countStableLabels(new String(body.readAllBytes(), StandardCharsets.UTF_8)))
+                        .isEqualTo(45_000);
+            }
+        }
+    }
+
+    @Test
+    void lateralJoinRepeatsAWideRowInBoundedMemory() {
+        client.executeSql("CREATE STREAM '0' INTO beams WITH (region = 'r01', start = 'earliest')");
+        writeRows(2_000);
+        client.executeSql("""
+                CREATE QUERY q WITH (replicas = 1, start = 'earliest') AS
+                WITH notices AS (
+                    SELECT ts, MAX(LPAD(CAST(snr AS VARCHAR), 400000, 'x')) OVER (ORDER BY ts ROWS 1 PRECEDING) AS body
+                    FROM beams WHERE snr = 0)
+                SELECT SUBSTRING(body, CAST(b.snr AS INT) + 1, 1) AS label FROM beams b, LATERAL (
+                    SELECT body FROM notices n WHERE n.ts BETWEEN b.ts - INTERVAL '1' HOUR AND b.ts ORDER BY n.ts DESC LIMIT 1)""");
+
+        assertThat(countStableLabels(
+                        send(createRequest("/v1/queries/q/events")).join().body()))
+                .isEqualTo(2_000);
+    }
+
+    @Test
+    void longConstantTextIsPlannedInBoundedMemory() {
+        String columns = join(1_000_000, 1_000_400, length -> "REPEAT('x', " + length + ")", ",");
+        client.executeSql("CREATE STREAM '0' INTO beams");
+        assertResponse(post("/v1/sql", "EXPLAIN SELECT " + columns + " FROM beams"), 200, "1000399");
+    }
+
+    private void writeRows(int rowCount) {
+        try (Source source = client.openSource("beams")) {
+            StreamWriter writer = source.openStream("0");
+            IntStream.range(0, rowCount).forEach(row -> writer.appendRow(Instant.ofEpochMilli(row), 0, (double) row));
+            writer.closeStream().join();
+        }
+    }
+
+    private static long countStableLabels(String events) {
+        return events.lines()
+                .filter(line -> line.startsWith("{\"type\":\"stable\""))
+                .mapToLong(line ->
+                        Pattern.compile("\"label\":").matcher(line).results().count())
+                .sum();
     }
 
     @Test

@@ -3,7 +3,6 @@ package org.australis.server.api;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Semaphore;
 import org.australis.client.AustralisClient;
@@ -15,6 +14,7 @@ import org.australis.core.AustralisException;
 import org.australis.core.wire.Json;
 import org.australis.server.http.HttpExchange;
 import org.australis.server.http.HttpResponses;
+import org.australis.server.http.SpoolingStream;
 
 /** Streams a query's events as JSON Lines or as server-sent events. A client that stops reading pauses its subscription. */
 final class EventStreamHandler {
@@ -53,16 +53,31 @@ final class EventStreamHandler {
             if (!subscriber.hasNext()) {
                 throw new AustralisException(AustralisException.Code.UNAVAILABLE, "the node is stopping");
             }
-            OutputStream body = exchange.openResponseStream(isSse ? SSE_TYPE : JSON_LINES_TYPE);
-            try (JsonGenerator generator = Json.MAPPER.createGenerator(new BufferedOutputStream(body, CHUNK_BYTES))) {
-                writeEvents(subscriber, cursor.until(), generator, isSse);
+            SpoolingStream body = new SpoolingStream(
+                    exchange.openResponseStream(isSse ? SSE_TYPE : JSON_LINES_TYPE), subscriber::isDelayingOthers);
+            try (body;
+                    JsonGenerator generator =
+                            Json.MAPPER.createGenerator(new BufferedOutputStream(body, CHUNK_BYTES))) {
+                writeEvents(subscriber, cursor.until(), generator, body, isSse);
+                discardEvents(subscriber);
             }
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
     }
 
-    private static void writeEvents(Subscriber subscriber, long until, JsonGenerator generator, boolean isSse)
+    /** Frees the events, since closing the response waits for the client. */
+    private static void discardEvents(Subscriber subscriber) {
+        subscriber.setResumable(false);
+        subscriber.close();
+        while (subscriber.hasQueuedEvent()) {
+            subscriber.next();
+        }
+    }
+
+    @SuppressWarnings("UnusedVariable") // Assigning null to event frees its rows during the wait for the client.
+    private static void writeEvents(
+            Subscriber subscriber, long until, JsonGenerator generator, SpoolingStream body, boolean isSse)
             throws IOException {
         EventJsonWriter writer = new EventJsonWriter(generator, subscriber::getQuery);
         String prefix = isSse ? "data: " : "";
@@ -83,6 +98,10 @@ final class EventStreamHandler {
                 if (!subscriber.hasQueuedEvent()) {
                     generator.flush();
                 }
+                event = null;
+                subscriber.releaseEvent();
+                // The subscription stays paused while its queue is spooled, which bounds the file.
+                subscriber.setResumable(body.tryDrain());
             }
         } catch (AustralisException error) {
             generator.writeRaw(prefix + Json.MAPPER.writeValueAsString(HttpResponses.ErrorBody.of(error)) + suffix);

@@ -42,6 +42,8 @@ public final class HttpExchange {
     private final byte[] body;
     private final MemoryBudget.Reservation reservation;
     private boolean responseStarted;
+    private ChannelFuture lastWrite;
+    private long writeDeadlineNanos;
 
     HttpExchange(
             Channel channel,
@@ -54,6 +56,7 @@ public final class HttpExchange {
         this.channel = channel;
         this.request = request;
         this.body = body;
+        lastWrite = channel.newSucceededFuture();
     }
 
     public Principal getPrincipal() {
@@ -115,7 +118,7 @@ public final class HttpExchange {
     }
 
     /** Starts a response of unknown length. Each write is one chunk, and closing the stream ends the response. */
-    public OutputStream openResponseStream(String contentType) throws IOException {
+    public ChunkStream openResponseStream(String contentType) throws IOException {
         HttpResponse response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, contentType)
@@ -172,19 +175,49 @@ public final class HttpExchange {
     }
 
     private void write(Object message) throws IOException {
+        startWrite(message);
+        awaitWrite(Long.MAX_VALUE);
+    }
+
+    private void startWrite(Object message) throws IOException {
         if (!channel.isActive()) {
             throw new IOException("the connection is closed");
         }
-        ChannelFuture result = channel.writeAndFlush(message);
-        if (!result.awaitUninterruptibly(WRITE_TIMEOUT_MINUTES, TimeUnit.MINUTES)) {
-            channel.close().awaitUninterruptibly();
-        }
-        if (!result.isSuccess()) {
-            throw new IOException("cannot write the response", result.cause());
-        }
+        lastWrite = channel.writeAndFlush(message);
+        writeDeadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(WRITE_TIMEOUT_MINUTES);
     }
 
-    private final class ChunkStream extends OutputStream {
+    private boolean awaitWrite(long timeoutNanos) throws IOException {
+        long remainingNanos = writeDeadlineNanos - System.nanoTime();
+        if (!lastWrite.awaitUninterruptibly(Math.min(timeoutNanos, remainingNanos), TimeUnit.NANOSECONDS)) {
+            if (timeoutNanos < remainingNanos) {
+                return false;
+            }
+            channel.close().awaitUninterruptibly();
+        }
+        if (!lastWrite.isSuccess()) {
+            throw new IOException("cannot write the response", lastWrite.cause());
+        }
+        return true;
+    }
+
+    /** The body of a response of unknown length. */
+    public final class ChunkStream extends OutputStream {
+        /** Does not wait for the client. The caller must not modify {@code bytes} afterwards. */
+        void startChunk(byte[] bytes) throws IOException {
+            startWrite(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)));
+        }
+
+        /** Returns whether the last chunk was written within {@code timeoutNanos}. */
+        boolean awaitChunk(long timeoutNanos) throws IOException {
+            return awaitWrite(timeoutNanos);
+        }
+
+        /** Closes the connection, so that the client sees an incomplete response. */
+        void abortResponse() {
+            channel.close().awaitUninterruptibly();
+        }
+
         @Override
         public void write(int value) throws IOException {
             write(new byte[] {(byte) value}, 0, 1);
