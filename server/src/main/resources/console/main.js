@@ -89,7 +89,10 @@ function createSignInForm() {
     saveToken(input.value.trim());
     try {
       await sendRequest("metrics", {});
-      showCurrentPage();
+      // The user may have opened a page meanwhile, whose content must stay.
+      if (form.isConnected) {
+        showCurrentPage();
+      }
     } catch (error) {
       deleteToken();
       message.replaceChildren(createError(error));

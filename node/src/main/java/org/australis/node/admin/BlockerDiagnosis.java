@@ -103,7 +103,8 @@ final class BlockerDiagnosis {
         for (StreamStatus stream :
                 streamsByPartition.getOrDefault(new PartitionId(input.table(), input.region()), List.of())) {
             String site = stream.site().isEmpty() ? stream.name() : stream.site();
-            if ((stream.liveFrontier() < expectedFrontier || !stream.sourceConnected())
+            if ((stream.liveFrontier() < expectedFrontier
+                            || (!stream.sourceConnected() && stream.liveFrontier() != Timestamps.END))
                     && input.sites().contains(site)
                     && !clocks.explainsStream(stream)) {
                 sitesByCause

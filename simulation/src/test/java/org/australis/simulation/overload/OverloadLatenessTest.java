@@ -6,7 +6,6 @@ import static org.australis.core.time.Timestamps.SECOND;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.australis.catalog.metadata.QueryEntry;
 import org.australis.client.subscriber.QueryEvent;
 import org.australis.simulation.Simulation;
@@ -102,7 +101,7 @@ class OverloadLatenessTest {
         startCluster(SCENARIO, 0.7);
         cluster.updateHosts(host -> host.setSlowdown(3));
 
-        assertThat(measureWorstLag(20, _ -> true)).isLessThanOrEqualTo(MAX_DELAY_NANOS);
+        assertThat(measureWorstLag(20)).isLessThanOrEqualTo(MAX_DELAY_NANOS);
     }
 
     @Test
@@ -116,16 +115,16 @@ class OverloadLatenessTest {
         cluster.updateHosts(host -> host.setSlowdown(2));
         simulation.runFor(MAX_DELAY_NANOS);
 
-        assertThat(measureWorstLag(10, _ -> true)).isLessThanOrEqualTo(MAX_DELAY_NANOS);
+        assertThat(measureWorstLag(10)).isLessThanOrEqualTo(MAX_DELAY_NANOS);
     }
 
     @Test
     @ExpectedToFail(value = "K36", withExceptions = AssertionError.class)
-    void hotKeyDelaysNoCheapQuery() {
+    void hotSiteDelaysNoOutput() {
         startCluster(SCENARIO, 0.9);
         cluster.beginHotKey(60 * SECOND);
 
-        assertThat(measureWorstLag(60, FIRST_SITE::equals)).isLessThanOrEqualTo(MAX_DELAY_NANOS);
+        assertThat(measureWorstLag(60)).isLessThanOrEqualTo(MAX_DELAY_NANOS);
     }
 
     @Test
@@ -178,14 +177,12 @@ class OverloadLatenessTest {
     }
 
     /** Returns the largest distance between the clock and the end of a subscriber's output, tentative or stable. */
-    private long measureWorstLag(int seconds, Predicate<QuerySpec> queryFilter) {
+    private long measureWorstLag(int seconds) {
         long worstLag = 0;
         for (int second = 0; second < seconds; second++) {
             simulation.runFor(SECOND);
             for (SubscriberHistory subscriber : simulation.getSubscribers()) {
-                if (queryFilter.test(subscriber.getQuery())) {
-                    worstLag = Math.max(worstLag, simulation.getEventTime() - findOutputEnd(subscriber));
-                }
+                worstLag = Math.max(worstLag, simulation.getEventTime() - findOutputEnd(subscriber));
             }
         }
         return worstLag;
