@@ -193,6 +193,8 @@ final class PartitionChannel implements MemberConnection.Listener {
         } else if (receipt.refusal() != null) {
             segment.applyRefusal(receipt.refusal(), endpoint.scheduler());
         } else if (!receipt.details().pausedStream().isEmpty()) {
+            // The primary has compared the segment with its log. Only later segments can advance the pause past it.
+            segment.admission.complete(null);
             pausedSegments.add(segment);
             segment.reportPause(receipt.details().pausedStream());
         } else {

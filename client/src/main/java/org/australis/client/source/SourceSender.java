@@ -106,7 +106,7 @@ public final class SourceSender {
         pendingSegments.values().forEach(segment -> visitor.accept(segment.future, segment.getByteCount()));
     }
 
-    /** Returns a future that completes when a primary has admitted each unacknowledged segment, or it has an outcome. */
+    /** Returns a future that completes when a primary has compared each unacknowledged segment, or it has an outcome. */
     public CompletableFuture<Void> collectAdmissions() {
         return CompletableFuture.allOf(pendingSegments.values().stream()
                 .filter(segment -> !segment.admission.isDone())

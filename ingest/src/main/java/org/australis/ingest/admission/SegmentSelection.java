@@ -20,15 +20,16 @@ import org.jspecify.annotations.Nullable;
  * The part of a segment that the primary passes to its {@link Sequencer}, and what it tells the source about the rest.
  *
  * @param segment null if all streams of the segment are deferred
+ * @param comparedSegment {@code segment} together with its deferred streams
  */
-record SegmentSelection(@Nullable SegmentRows segment, MemberMessage.Details details) {
+record SegmentSelection(@Nullable SegmentRows segment, SegmentRows comparedSegment, MemberMessage.Details details) {
     /** With {@code toleratesPause}, omits the rows of abandoned spans, and the paused streams that have a new span. */
     static SegmentSelection selectPart(PartitionStore store, SegmentRows source, boolean toleratesPause) {
         PartitionState logged = store.getLogged();
         LogEntry.Segment extent = source.segment();
         Hole hole = findHole(logged, extent);
         if (!toleratesPause) {
-            return new SegmentSelection(source, new MemberMessage.Details("", new BitSet(), hole));
+            return new SegmentSelection(source, source, new MemberMessage.Details("", new BitSet(), hole));
         }
         BitSet abandonedRows = findAbandonedRows(logged, store.getColumns(), source);
         SegmentRows remainder = removeRows(source, abandonedRows);
@@ -45,6 +46,7 @@ record SegmentSelection(@Nullable SegmentRows segment, MemberMessage.Details det
                 activeStreams.isEmpty()
                         ? null
                         : remainder.cut(new StreamSpan(activeStreams, extent.from(), extent.to()), store.getColumns()),
+                remainder,
                 new MemberMessage.Details(pausedStream, abandonedRows, hole));
     }
 

@@ -36,14 +36,9 @@ public final class Sequencer {
         PartitionStore store = member.getStore();
         PartitionState logged = store.getLogged();
         LogEntry.Segment segment = source.segment();
-        AustralisException trimmedOutcome = null;
-        for (StreamSpan overlap : listOverlaps(segment)) {
-            AustralisException refusal = compareOverlap(source, overlap);
-            if (refusal != null && refusal.code() == AustralisException.Code.TRIMMED) {
-                trimmedOutcome = refusal;
-            } else if (refusal != null) {
-                return refusal;
-            }
+        AustralisException outcome = compareOverlaps(source);
+        if (outcome != null && outcome.code() != AustralisException.Code.TRIMMED) {
+            return outcome;
         }
         List<StreamSpan> gaps = logged.findGaps(segment.streams(), segment.from(), segment.to());
         for (StreamSpan gap : gaps) {
@@ -55,6 +50,21 @@ public final class Sequencer {
         for (StreamSpan gap : gaps) {
             SegmentRows piece = source.cut(gap, store.getColumns());
             primary.append(piece.encoded(), piece.rows(), originNanos);
+        }
+        return outcome;
+    }
+
+    /** Compares the parts of a segment that the log has. The outcomes are those of {@link #admit}. */
+    @Nullable
+    AustralisException compareOverlaps(SegmentRows source) {
+        AustralisException trimmedOutcome = null;
+        for (StreamSpan overlap : listOverlaps(source.segment())) {
+            AustralisException refusal = compareOverlap(source, overlap);
+            if (refusal != null && refusal.code() == AustralisException.Code.TRIMMED) {
+                trimmedOutcome = refusal;
+            } else if (refusal != null) {
+                return refusal;
+            }
         }
         return trimmedOutcome;
     }

@@ -239,8 +239,7 @@ public final class SourceGateway {
         Primary primary = member.getPrimary();
         if (primary != null) {
             SegmentSelection selection = SegmentSelection.selectPart(store, segment, message.toleratesPause());
-            SegmentRows part = selection.segment();
-            AustralisException refusal = part == null ? null : sequencer.admit(primary, part, originNanos);
+            AustralisException refusal = admitSelection(primary, selection, originNanos);
             if ((refusal == null || refusal.code() == AustralisException.Code.TRIMMED) && selection.isDeferred()) {
                 return new MemberMessage.Receipt(message.id(), null, null, selection.details());
             }
@@ -253,6 +252,17 @@ public final class SourceGateway {
             member.offerSegment(segment.encoded(), originNanos);
         }
         return deferral;
+    }
+
+    /** A source takes the receipt of a deferred segment as proof that the segment does not contradict the log. */
+    private @Nullable AustralisException admitSelection(Primary primary, SegmentSelection selection, long originNanos) {
+        AustralisException refusal =
+                selection.isDeferred() ? sequencer.compareOverlaps(selection.comparedSegment()) : null;
+        if (refusal != null && refusal.code() != AustralisException.Code.TRIMMED) {
+            return refusal;
+        }
+        SegmentRows part = selection.segment();
+        return part == null ? null : sequencer.admit(primary, part, originNanos);
     }
 
     private MemberMessage.Status createStatus() {
