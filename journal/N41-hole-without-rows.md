@@ -6,6 +6,6 @@ Found by the connectors tester, a model. The query stayed tentative after a kill
 
 **Cause.** Only rows counted as covered input.
 
-**Fix.** Input also covers the time from its first marker, and a topic from the acknowledged time in its offsets.
+**Fix.** A topic also covers the time from the acknowledged time in its offsets. Markers do not count (N170).
 
 **Tests.** `KafkaInputTest.aRestartFillsAHoleWithoutRows`.

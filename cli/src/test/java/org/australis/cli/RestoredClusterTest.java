@@ -68,6 +68,33 @@ class RestoredClusterTest extends SingleNodeFixture {
         assertThat(readRecord("continued")).isEqualTo("1,11,10 1,11,30 1,11,60 1,11,70");
     }
 
+    @Test
+    void aMarkerDoesNotDeclareTheLostSpanAfterItEmpty() throws Exception {
+        ingestAndRestore("marked");
+        String input = formatRows() + formatMarker(3) + formatTime(6) + ",1,60\n";
+        assertThat(runWithInput(input, "ingest", "marked", "--marker=#end", "--stream=1")
+                        .assertSuccess()
+                        .errors())
+                .contains("lacks " + HOLE);
+    }
+
+    @Test
+    void aStreamThatJoinedARunIsKnownAsEmptyUpToThen() throws Exception {
+        createTable("joined", 1, 2);
+        Path file = writeFile("1,1,10", "4,1,40");
+        try (CommandProcess agent = startCommand("ingest", "joined", file, "--follow", "--no-spool")) {
+            agent.waitForOutput("acknowledged 1");
+            restartNode(this::saveCopy);
+            appendText(file, formatTime(3) + ",2,30\n" + formatTime(6) + ",2,60\n");
+            readRecordUntil("joined", 5);
+        }
+        restartNode(this::restoreCopy);
+        assertThat(runWithInput(formatRows("3,2,30", "4,1,40", "6,2,60"), "ingest", "joined")
+                        .assertSuccess()
+                        .errors())
+                .doesNotContain("lacks");
+    }
+
     /** The restarts give the source a later term than the restored cluster will have. */
     @Test
     void runningSourcesAreAcknowledgedAgainAndTheAgentNamesTheHole() throws Exception {

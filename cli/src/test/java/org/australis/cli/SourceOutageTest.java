@@ -43,6 +43,23 @@ class SourceOutageTest extends SingleNodeFixture {
         assertThat(readRecord("unresolved")).startsWith("1,11,1");
     }
 
+    @Test
+    void aRowOfAnUnknownStreamDoesNotStopTheSpoolingOfAPipe() throws Exception {
+        createTable("mistyped", 1);
+        Path pipe = directory.resolve("mistyped.pipe");
+        new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor();
+        try (FileChannel producer = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                CommandProcess agent = startCommand("ingest", "mistyped", pipe, "--follow", "--on-error=skip")) {
+            producer.write(StandardCharsets.UTF_8.encode(formatRows("1,1,10")));
+            agent.waitForOutput("rows read 1");
+            node.close();
+            producer.write(StandardCharsets.UTF_8.encode(formatTime(2) + ",99,20\n" + formatTime(3) + ",1,30\n"));
+            assertThat(agent.waitForOutput("rows read ([2-9])").group(1)).isEqualTo("2");
+        } finally {
+            restartNode();
+        }
+    }
+
     /** The pause handler delays the outcome of the first segment, as an outage delays a backlog. */
     @Test
     void anAcknowledgementFollowsThoseOfTheEarlierSegmentsOfItsStream() throws Exception {

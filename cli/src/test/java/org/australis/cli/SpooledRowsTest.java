@@ -237,7 +237,7 @@ class SpooledRowsTest extends SingleNodeFixture {
     }
 
     /** Returns an agent that has committed the span before second 2. */
-    private static CommandProcess startFollowing(String table, Path file, String... options) throws IOException {
+    static CommandProcess startFollowing(String table, Path file, String... options) throws IOException {
         CommandProcess agent = startCommand(
                 Stream.concat(Stream.of("ingest", table, file.toString(), "--follow"), Arrays.stream(options))
                         .toArray());
@@ -254,7 +254,7 @@ class SpooledRowsTest extends SingleNodeFixture {
         process.close();
     }
 
-    private static String closeAndReadRecord(String table, String... rows) {
+    static String closeAndReadRecord(String table, String... rows) {
         runWithInput(formatRows(rows), "ingest", table, "--close").assertSuccess();
         return readRecord(table);
     }

@@ -134,6 +134,7 @@ public final class StreamAdministration {
                                     false,
                                     0,
                                     endpoint.environment().clock().wallNanos(),
+                                    Timestamps.BEGINNING,
                                     Timestamps.BEGINNING)))
                     .toList();
         });

@@ -119,6 +119,7 @@ public final class Ingest {
                     recovery,
                     directory,
                     target.createSkewFilter(repeatsRejections ? stateFiles : null),
+                    new InputOverlaps(stateFiles),
                     rejections.skipsRows());
             StreamPump pump = new StreamPump(target, options, source, progress, recovery, intake, acknowledged);
             try {

@@ -7,7 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.australis.client.AustralisClient;
@@ -16,6 +22,7 @@ import org.australis.client.SourceOptions;
 import org.australis.connectors.input.StreamAssigner;
 import org.australis.core.AustralisException;
 import org.australis.core.batch.Batch;
+import org.australis.core.io.Futures;
 import org.australis.core.schema.TableDefinition;
 import org.australis.core.value.Values;
 import org.australis.protocol.admin.AdminMethods.StreamDescription;
@@ -26,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The table and streams that an ingest writes to. Its calls are repeated for as long as the cluster is unavailable. */
 final class IngestTarget {
     static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration DESCRIPTION_TIMEOUT = Duration.ofSeconds(3);
 
     private final AustralisClient client;
     private final Consumer<String> messages;
@@ -33,8 +41,10 @@ final class IngestTarget {
     private final long nodeClockOffset;
     private final Map<Object, StreamDescription> streamsByValue = new ConcurrentHashMap<>();
     private final Map<String, StreamStatus> statuses = new ConcurrentHashMap<>();
-    /** Each stream that was created before this time is known. */
+    /** Each stream that was created before this time is known once {@link #descriptionRequest} is done. */
     private long descriptionNanos = System.nanoTime();
+
+    private Future<Boolean> descriptionRequest = CompletableFuture.completedFuture(true);
 
     IngestTarget(AustralisClient client, String table, Consumer<String> messages) throws InterruptedException {
         this.client = client;
@@ -62,7 +72,7 @@ final class IngestTarget {
 
     /** Returns the stream that has {@code value} in the stream column. */
     StreamDescription getStream(@Nullable Object value) {
-        StreamDescription stream = value == null ? null : findStream(value, System.nanoTime(), true);
+        StreamDescription stream = value == null ? null : findStream(value, System.nanoTime(), Long.MAX_VALUE);
         if (stream == null) {
             throw new AustralisException(
                     AustralisException.Code.NOT_FOUND, "stream '" + value + "' " + describeUnknownStream());
@@ -130,15 +140,18 @@ final class IngestTarget {
         String unknownStreamCause = description.callerSites().isEmpty()
                 ? describeUnknownStream()
                 : "is not a stream of the token's sites " + description.callerSites();
+        // The later rows of a pipe or socket have no durable copy while one row waits for its stream.
+        long timeoutNanos = switch (options.mode()) {
+            case REPEATABLE, UNREPEATABLE -> DESCRIPTION_TIMEOUT.toNanos();
+            case FILES, FOLLOWED_FILE, TOPIC -> Long.MAX_VALUE;
+        };
         return new StreamAssigner(
                 getTable(),
                 streams.stream().filter(description::permitsStream).toList(),
                 streams.size() == 1 ? streams.getFirst() : null,
                 streams.size() == streamsByValue.size() ? unknownStreamCause : "is not listed in --stream",
                 (value, readNanos) -> {
-                    // A socket that waited through an outage would lose its other rows.
-                    StreamDescription stream =
-                            findStream(value, readNanos, options.mode() != IngestOptions.Mode.UNREPEATABLE);
+                    StreamDescription stream = findStream(value, readNanos, timeoutNanos);
                     return stream != null
                                     && description.permitsStream(stream)
                                     && options.streams().matchesStream(stream)
@@ -188,29 +201,38 @@ final class IngestTarget {
         return retryCall(() -> client.openSource(getTable().name(), options));
     }
 
-    private @Nullable StreamDescription findStream(Object value, long readNanos, boolean retries) {
+    private @Nullable StreamDescription findStream(Object value, long readNanos, long timeoutNanos) {
         if (!streamsByValue.containsKey(value)) {
-            refreshStreams(readNanos, retries);
+            refreshStreams(readNanos, timeoutNanos);
         }
         return streamsByValue.get(value);
     }
 
-    private synchronized void refreshStreams(long readNanos, boolean retries) {
-        if (descriptionNanos - readNanos >= 0) {
-            return;
+    private synchronized void refreshStreams(long readNanos, long timeoutNanos) {
+        if (waitForDescription(timeoutNanos) && descriptionNanos - readNanos < 0) {
+            descriptionNanos = System.nanoTime();
+            FutureTask<Boolean> request = new FutureTask<>(() -> {
+                addStreams(retryCall(() -> client.describeTable(getTable().name())));
+                return true;
+            });
+            descriptionRequest = request;
+            Thread.ofVirtual().name("ingest-streams").start(request);
+            waitForDescription(timeoutNanos);
         }
-        descriptionNanos = System.nanoTime();
-        Supplier<TableDescription> call = () -> client.describeTable(getTable().name());
+    }
+
+    /** Returns false once the pending request is older than {@code timeoutNanos}, so an outage delays the input only once. */
+    private boolean waitForDescription(long timeoutNanos) {
         try {
-            addStreams(retries ? retryCall(call) : call.get());
+            return descriptionRequest.get(timeoutNanos - (System.nanoTime() - descriptionNanos), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            return false;
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "interrupted while listing the streams", exception);
-        } catch (AustralisException exception) {
-            if (exception.code() != AustralisException.Code.UNAVAILABLE) {
-                throw exception;
-            }
+        } catch (ExecutionException exception) {
+            throw Futures.unwrapError(Objects.requireNonNull(exception.getCause()));
         }
     }
 

@@ -25,7 +25,7 @@ public interface RowFeed extends AutoCloseable {
 
     boolean hasEnded();
 
-    /** Returns the time from which the feed has every row, or END if only its rows and markers tell. */
+    /** Returns the time from which the feed has every row, or END if only its rows tell. */
     default long getInputStart() {
         return Timestamps.END;
     }

@@ -54,6 +54,17 @@ final class RowIntake implements ChunkFilter {
     /** The time of the first row in input order, or END. */
     private long firstRowTime = Timestamps.END;
 
+    /** A repetition of the input begins with this row, once the stored rejections are applied. */
+    private InputOverlaps.@Nullable FirstRow firstAcceptedRow;
+
+    private final InputOverlaps overlaps;
+    /** Earlier runs have merged this input with rows of its predecessor before this time. */
+    private long earlierOverlapEnd = Timestamps.BEGINNING;
+
+    private long storedOverlapEnd = Timestamps.BEGINNING;
+    /** Whether the input has a row at or after its stream's resume boundary. A backfill has none. */
+    private boolean hasNewRows;
+
     private long unresolvedBytes;
     private long recoveredRowsEnd = Timestamps.BEGINNING;
 
@@ -65,6 +76,7 @@ final class RowIntake implements ChunkFilter {
             SpoolRecovery recovery,
             @Nullable RunDirectory directory,
             ClockSkewFilter skewFilter,
+            InputOverlaps overlaps,
             boolean skipsBadRows) {
         this.target = target;
         this.options = options;
@@ -73,6 +85,7 @@ final class RowIntake implements ChunkFilter {
         this.recovery = recovery;
         this.directory = directory;
         this.skewFilter = skewFilter;
+        this.overlaps = overlaps;
         this.skipsBadRows = skipsBadRows;
         cutter = new SegmentCutter(target.getTable(), options.skipsCommittedSpans());
         resolver = new StreamResolver(target, recovery, cutter);
@@ -100,26 +113,29 @@ final class RowIntake implements ChunkFilter {
     @Override
     public RowChunk filterChunk(RowChunk readChunk) {
         RowChunk chunk = skewFilter.filterChunk(readChunk);
-        long marker = chunk.getMarker().orElse(RowChunk.AFTER_LATEST_ROW);
-        if (marker != RowChunk.AFTER_LATEST_ROW && !isSocket()) {
-            cutter.recordInputStart(marker);
-        }
         Batch rows = chunk.getRows();
         if (!rows.isEmpty() && firstRowTime == Timestamps.END) {
             firstRowTime = rows.times()[0];
-            storeInputState(RunDirectory.Failure.NONE);
         }
         if (!mayRejectLateRows()) {
             return chunk;
         }
         try {
-            addNewStreams(rows);
+            // A row that may yet be rejected must not wait for the lock of its stream.
+            acquireStreams(
+                    resolver.listNewStreams(rows).stream()
+                            .filter(stream -> recovery.tryLockStream(stream.name()))
+                            .toList(),
+                    getStatusTimeoutNanos());
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new AustralisException(
                     AustralisException.Code.UNAVAILABLE, "interrupted while resuming a stream", exception);
         }
-        return continuesInput() && !resolver.hasUnresolvedStreams() ? rejectLateRows(chunk) : chunk;
+        if (isSocket() && resolver.hasAcquiredStreams()) {
+            chunk = rejectLockedRows(chunk);
+        }
+        return mayHaveUnreadLateRows() && !resolver.hasUnresolvedStreams() ? rejectLateRows(chunk) : chunk;
     }
 
     @Override
@@ -131,8 +147,12 @@ final class RowIntake implements ChunkFilter {
         if (readRows.isEmpty()) {
             return;
         }
-        addNewStreams(readRows);
-        recoverHeldRows(Timestamps.END);
+        if (firstAcceptedRow == null) {
+            identifyInput(readRows);
+        }
+        acquireStreams(resolver.listNewStreams(readRows), getStatusTimeoutNanos());
+        recoverHeldRows(
+                Arrays.stream(readRows.times(), 0, readRows.rowCount()).max().orElseThrow());
         if (tryResolveStreams(unresolvedBytes < MAX_UNRESOLVED_BYTES ? 0 : Long.MAX_VALUE)) {
             Batch rows = announceRows(removeLateRows(readRows));
             spoolRows(rows);
@@ -145,14 +165,26 @@ final class RowIntake implements ChunkFilter {
         progress.addReadRows(readRows.rowCount());
     }
 
-    /** Takes the held rows of the recovered spools, if {@code boundary} passes one of them. */
-    void recoverHeldRows(long boundary) {
-        if (unrecoveredStreams.isEmpty() || boundary < recovery.findHeldStart()) {
+    /** Takes the held rows of the recovered spools, if the input has new rows or {@code boundary} passes a held one. */
+    void recoverHeldRows(long boundary) throws InterruptedException {
+        if (unrecoveredStreams.isEmpty() || (!hasNewRows && boundary < recovery.findHeldStart())) {
             return;
         }
         if (options.mode() == IngestOptions.Mode.FILES || options.isPipeOrFollowedFile()) {
             recovery.rejectCorrectedRows(firstRowTime);
         }
+        takeHeldRows();
+    }
+
+    /** Input that has ended at {@code boundary} without new rows neither corrects held rows nor ends their block. */
+    void recoverRemainingRows(long boundary) throws InterruptedException {
+        recoverHeldRows(boundary);
+        if (options.finalBoundary() > recovery.findHeldStart() || !recovery.hasIncompleteBlock()) {
+            takeHeldRows();
+        }
+    }
+
+    private void takeHeldRows() {
         for (String stream : unrecoveredStreams) {
             Batch rows = recovery.takeHeldRows(stream);
             if (!rows.isEmpty()) {
@@ -197,13 +229,93 @@ final class RowIntake implements ChunkFilter {
     }
 
     /** Returns the rows to send. */
-    private Batch announceRows(Batch readRows) {
+    private Batch announceRows(Batch acceptedRows) {
+        Batch readRows = abandonClosedRows(skipOverlappingRows(acceptedRows));
         cutter.recordInput(readRows);
         Batch rows = options.skipsCommittedSpans() ? skipPresentRows(readRows) : readRows;
         for (int row = 0; row < rows.rowCount(); row++) {
-            getCursor(rows, row).announceRow(rows.times()[row]);
+            StreamCursor cursor = getCursor(rows, row);
+            cursor.announceRow(rows.times()[row]);
+            hasNewRows |= rows.times()[row] >= cursor.resumePoint.boundary();
         }
         return rows;
+    }
+
+    private void identifyInput(Batch firstRows) {
+        firstAcceptedRow =
+                new InputOverlaps.FirstRow(firstRows.times()[0], String.valueOf(cutter.readStreamValue(firstRows, 0)));
+        if (options.isPipeOrFollowedFile()) {
+            earlierOverlapEnd = overlaps.readOverlapEnd(firstAcceptedRow);
+            cutter.limitInputStart(earlierOverlapEnd);
+        }
+        storeOverlap();
+        storeInputState(RunDirectory.Failure.NONE);
+    }
+
+    private void storeOverlap() {
+        if (firstAcceptedRow != null
+                && recoveredRowsEnd > storedOverlapEnd
+                && options.isPipeOrFollowedFile()
+                && continuesInput()) {
+            overlaps.storeOverlapEnd(firstAcceptedRow, recoveredRowsEnd);
+            storedOverlapEnd = recoveredRowsEnd;
+        }
+    }
+
+    /** Removes the rows that an earlier run has sent together with rows of this input's predecessor. */
+    private Batch skipOverlappingRows(Batch rows) {
+        if (earlierOverlapEnd == Timestamps.BEGINNING) {
+            return rows;
+        }
+        IntArrayList indexes = new IntArrayList();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            long time = rows.times()[row];
+            if (time >= earlierOverlapEnd
+                    || time >= getCursor(rows, row).resumePoint.boundary()) {
+                indexes.add(row);
+            }
+        }
+        progress.addSkippedRows(rows.rowCount() - indexes.size());
+        return SegmentCutter.selectRows(rows, indexes);
+    }
+
+    /** Moves the new rows of closed streams to the file of abandoned rows, if live input also has an open stream. */
+    private Batch abandonClosedRows(Batch rows) {
+        long closedCount =
+                cutter.listCursors().stream().filter(StreamCursor::isClosed).count();
+        if (!options.isUnbounded()
+                || closedCount == 0
+                || closedCount == cutter.listCursors().size()) {
+            return rows;
+        }
+        IntArrayList remainingIndexes = new IntArrayList();
+        IntArrayList abandonedIndexes = new IntArrayList();
+        for (int row = 0; row < rows.rowCount(); row++) {
+            StreamCursor cursor = getCursor(rows, row);
+            (cursor.isClosed() && isCommittedEmpty(cursor, rows.times()[row]) ? abandonedIndexes : remainingIndexes)
+                    .add(row);
+        }
+        progress.storeAbandonedRows(
+                repeatedRowFilter.removeRepeatedRows(SegmentCutter.selectRows(rows, abandonedIndexes)));
+        return SegmentCutter.selectRows(rows, remainingIndexes);
+    }
+
+    /** A socket that waited for another run's stream would lose the rows of its own streams. */
+    private RowChunk rejectLockedRows(RowChunk chunk) {
+        List<StreamDescription> lockedStreams = resolver.listNewStreams(chunk.getRows());
+        if (lockedStreams.isEmpty()) {
+            return chunk;
+        }
+        return chunk.rejectRows(getColumnName(target.getTable().streamColumn()), row -> {
+            StreamDescription stream = target.getStream(cutter.readStreamValue(chunk.getRows(), row));
+            return lockedStreams.contains(stream)
+                    ? "another ingest on this machine is sending to stream '" + stream.name() + "'"
+                    : null;
+        });
+    }
+
+    private String getColumnName(int column) {
+        return target.getTable().schema().getField(column).name();
     }
 
     private void spoolRows(Batch rows) {
@@ -216,18 +328,29 @@ final class RowIntake implements ChunkFilter {
 
     /** Removes the late rows that have passed {@link #filterChunk} while a stream had no status. */
     private Batch removeLateRows(Batch rows) {
-        if (!mayRejectLateRows() || !continuesInput()) {
+        if (!mayRejectLateRows() || !mayHaveUnreadLateRows()) {
             return rows;
         }
         IntArrayList timelyIndexes = new IntArrayList();
         IntArrayList lateIndexes = new IntArrayList();
         for (int row = 0; row < rows.rowCount(); row++) {
-            boolean isLate = describeLateRow(getCursor(rows, row).resumePoint, rows.times()[row]) != null;
+            boolean isLate = describeLateRow(getCursor(rows, row), rows.times()[row]) != null;
             (isLate ? lateIndexes : timelyIndexes).add(row);
         }
         progress.storeRejectedRows(
                 SegmentCutter.selectRows(rows, lateIndexes), "rows are behind the boundary of an earlier run");
         return SegmentCutter.selectRows(rows, timelyIndexes);
+    }
+
+    private boolean isCommittedEmpty(StreamCursor cursor, long time) {
+        return Objects.requireNonNull(target.findStatus(cursor.stream.name())).isCommittedEmpty(time);
+    }
+
+    /** A file that is read again may have grown behind the boundary that the clock has set in an earlier run. */
+    private boolean mayHaveUnreadLateRows() {
+        return continuesInput()
+                || (options.mode() == IngestOptions.Mode.FOLLOWED_FILE
+                        && options.boundaries().maxLag() != null);
     }
 
     private boolean mayRejectLateRows() {
@@ -243,9 +366,9 @@ final class RowIntake implements ChunkFilter {
     }
 
     private void storeInputState(RunDirectory.Failure failure) {
-        if (directory != null && firstRowTime != Timestamps.END) {
+        if (directory != null && firstAcceptedRow != null) {
             directory.storeInputState(new RunDirectory.InputState(
-                    firstRowTime,
+                    firstAcceptedRow.time(),
                     InputLayout.fromOptions(target.getTable(), options.layoutOptions())
                                     .marker()
                             != null,
@@ -255,14 +378,13 @@ final class RowIntake implements ChunkFilter {
 
     /** The rejections are stored, since a repetition of this input would not count as continued. */
     private RowChunk rejectLateRows(RowChunk chunk) {
-        String timeColumn = target.getTable()
-                .schema()
-                .getField(target.getTable().timeColumn())
-                .name();
+        String timeColumn = getColumnName(target.getTable().timeColumn());
         List<Rejection> rejections = new ArrayList<>();
         RowChunk result = chunk.rejectRows(timeColumn, row -> {
-            String cause = describeLateRow(
-                    getCursor(chunk.getRows(), row).resumePoint, chunk.getRows().times()[row]);
+            StreamCursor cursor = cutter.findCursor(chunk.getRows(), row);
+            String cause = cursor == null
+                    ? null
+                    : describeLateRow(cursor, chunk.getRows().times()[row]);
             if (cause != null) {
                 rejections.add(chunk.createRejection(row, timeColumn, cause));
             }
@@ -273,19 +395,23 @@ final class RowIntake implements ChunkFilter {
     }
 
     /**
-     * Returns why a row of continued input is late, or null. A row of a committed span may repeat a committed row, so it
+     * Returns why a row is late, or null. A row of a committed span may repeat a committed row, so it
      * is left to {@code --resume}, or to the cluster's comparison if a bad row would end the run too.
      */
-    private @Nullable String describeLateRow(ResumePoint point, long time) {
+    private @Nullable String describeLateRow(StreamCursor cursor, long time) {
+        ResumePoint point = cursor.resumePoint;
         if (time >= point.boundary() || point.abandonedSpans().contains(time, point.boundary())) {
+            return null;
+        }
+        if (!continuesInput() && (cursor.isClosed() || !isCommittedEmpty(cursor, time))) {
             return null;
         }
         boolean isLate = point.isPresent(time) ? skipsBadRows && !options.skipsCommittedSpans() : isSocket();
         return isLate ? DisorderFilter.describeBoundaryViolation(time, point.boundary(), "an earlier run") : null;
     }
 
-    private void addNewStreams(Batch rows) throws InterruptedException {
-        acquireStreams(resolver.listNewStreams(rows), directory == null ? Long.MAX_VALUE : STATUS_TIMEOUT_NANOS);
+    private long getStatusTimeoutNanos() {
+        return directory == null ? Long.MAX_VALUE : STATUS_TIMEOUT_NANOS;
     }
 
     private StreamCursor getCursor(Batch rows, int row) {
@@ -302,6 +428,7 @@ final class RowIntake implements ChunkFilter {
                 sortHeldRows(cursor.resumePoint, rows);
             }
         }
+        storeOverlap();
     }
 
     private void sortHeldRows(ResumePoint point, Batch heldRows) {

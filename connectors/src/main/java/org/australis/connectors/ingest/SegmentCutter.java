@@ -27,6 +27,7 @@ final class SegmentCutter {
     private final boolean skipsPresentSpans;
     private final Map<Object, StreamCursor> cursorsByValue = new LinkedHashMap<>();
     private long inputStart = Timestamps.END;
+    private long minInputStart = Timestamps.BEGINNING;
     private long inputRowsEnd = Timestamps.BEGINNING;
     private long inputEnd = Timestamps.END;
 
@@ -94,6 +95,11 @@ final class SegmentCutter {
         inputStart = Math.min(inputStart, time);
     }
 
+    /** Declares that the input lacks rows before {@code time}, even if it begins earlier. */
+    void limitInputStart(long time) {
+        minInputStart = time;
+    }
+
     /** Returns the nanosecond after the latest row read, or BEGINNING. */
     long getInputRowsEnd() {
         return inputRowsEnd;
@@ -101,7 +107,7 @@ final class SegmentCutter {
 
     /** Returns the start of the time that the input covers, or END. */
     long getInputStart() {
-        return inputStart;
+        return Math.max(inputStart, minInputStart);
     }
 
     /** Declares that the input ends after its last row, or at {@code boundary} if that is later. */
@@ -114,7 +120,7 @@ final class SegmentCutter {
         Map<GroupKey, Group> groups = new LinkedHashMap<>();
         Map<Object, List<Group>> groupsByValue = new HashMap<>();
         cursorsByValue.forEach((value, cursor) -> {
-            for (Span span : cursor.takeSpans(to, inputStart, inputEnd)) {
+            for (Span span : cursor.takeSpans(to, getInputStart(), inputEnd)) {
                 Group group = groups.computeIfAbsent(
                         new GroupKey(cursor.stream.region(), span),
                         _ -> new Group(span, new ArrayList<>(), new IntArrayList()));

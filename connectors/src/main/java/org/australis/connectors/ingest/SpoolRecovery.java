@@ -49,6 +49,8 @@ final class SpoolRecovery implements AutoCloseable {
     private final StreamLocks locks;
     /** By directory name, and so oldest first. */
     private final Map<String, RecoveredSpool> openSpools = new TreeMap<>();
+    /** The spools that are closed for the runs of other streams, while this run has yet to take held rows from them. */
+    private final Map<String, RecoveredSpool> releasedSpools = new TreeMap<>();
     /** The time of the first row of each run whose spool was opened, by directory name. */
     private final NavigableMap<String, Long> firstRowTimes = new TreeMap<>();
     /** The streams whose held rows were left in each closed spool. */
@@ -86,6 +88,11 @@ final class SpoolRecovery implements AutoCloseable {
             stateFiles.appendLines(ROOT_LIST, List.of(rootLine));
         }
         locks = new StreamLocks(stateFiles, messages);
+    }
+
+    /** Returns false if another run has {@code stream}. */
+    boolean tryLockStream(String stream) {
+        return locks.tryLockStream(stream);
     }
 
     /** Waits until no other run has one of {@code streams}, and opens their spools. */
@@ -146,11 +153,15 @@ final class SpoolRecovery implements AutoCloseable {
     }
 
     /** Rejects the held rows of the failed runs whose input this run repeats, since its correction may change them. */
-    void rejectCorrectedRows(long firstRowTime) {
-        openSpools.forEach((name, spool) -> {
-            if (spool.hasFailure(RunDirectory.Failure.BAD_INPUT)
-                    && firstRowTime <= Objects.requireNonNull(spool.inputState).firstRowTime()
-                    && !continuedSpools.contains(name)) {
+    void rejectCorrectedRows(long firstRowTime) throws InterruptedException {
+        for (RecoveredSpool spool : List.copyOf(releasedSpools.values())) {
+            if (isCorrected(spool, firstRowTime)) {
+                releasedSpools.remove(spool.directory.getName());
+                openSpool(spool.directory);
+            }
+        }
+        openSpools.values().forEach(spool -> {
+            if (isCorrected(spool, firstRowTime)) {
                 spool.rejectHeldRows(
                         progress,
                         "the input repeats that of a failed run, and replaces the rows that were not sent then");
@@ -160,30 +171,29 @@ final class SpoolRecovery implements AutoCloseable {
 
     /** Returns whether held rows wait for the marker of their block. */
     boolean hasIncompleteBlock() {
-        return openSpools.values().stream()
+        return streamSpools()
                 .anyMatch(spool ->
                         spool.inputState != null && spool.inputState.hasMarkers() && !spool.heldRows.isEmpty());
     }
 
     /** Returns the time of the earliest held row that is not taken, or END. */
     long findHeldStart() {
-        return openSpools.values().stream()
-                .mapToLong(RecoveredSpool::findHeldStart)
-                .min()
-                .orElse(Timestamps.END);
+        return streamSpools().mapToLong(RecoveredSpool::findHeldStart).min().orElse(Timestamps.END);
     }
 
     /** Returns the held rows of a resumed stream that no spooled segment has. */
     Batch takeHeldRows(String stream) {
         takenStreams.add(stream);
         List<Batch> batches = new ArrayList<>();
-        openSpools.forEach((name, spool) -> {
+        streamSpools().forEach(spool -> {
             Batch rows = spool.heldRows.remove(stream);
             if (rows != null) {
-                continuedSpools.add(name);
+                continuedSpools.add(spool.directory.getName());
+                remainingStreams.replace(spool.directory.path(), List.copyOf(spool.heldRows.keySet()));
                 batches.add(rows.slice(boundaries.getOrDefault(stream, Timestamps.BEGINNING), Timestamps.END));
             }
         });
+        releasedSpools.values().removeIf(spool -> !hasRowsToTake(spool));
         return Batch.concatenate(batches);
     }
 
@@ -248,10 +258,11 @@ final class SpoolRecovery implements AutoCloseable {
                     spool.directory.deleteFiles();
                 }
                 closeSpool(spool);
-            } else if (spool.isAcknowledged()
-                    && !spool.heldRows.isEmpty()
-                    && Collections.disjoint(resumedStreams, spool.heldRows.keySet())) {
+            } else if (spool.isAcknowledged() && !resumedStreams.containsAll(listStreams(spool.directory))) {
                 closeSpool(spool);
+                if (hasRowsToTake(spool)) {
+                    releasedSpools.put(spool.directory.getName(), spool);
+                }
             }
         }
     }
@@ -266,6 +277,20 @@ final class SpoolRecovery implements AutoCloseable {
                         + ". Those of an incomplete block need further input or, if it has no more rows, --until");
             }
         });
+    }
+
+    private Stream<RecoveredSpool> streamSpools() {
+        return Stream.concat(openSpools.values().stream(), releasedSpools.values().stream());
+    }
+
+    private boolean hasRowsToTake(RecoveredSpool spool) {
+        return !Collections.disjoint(resumedStreams, spool.heldRows.keySet());
+    }
+
+    private boolean isCorrected(RecoveredSpool spool, long firstRowTime) {
+        return spool.hasFailure(RunDirectory.Failure.BAD_INPUT)
+                && firstRowTime <= Objects.requireNonNull(spool.inputState).firstRowTime()
+                && !continuedSpools.contains(spool.directory.getName());
     }
 
     private void closeSpool(RecoveredSpool spool) {
@@ -352,6 +377,7 @@ final class SpoolRecovery implements AutoCloseable {
         RecoveredSpool spool = new RecoveredSpool(directory, source, heldRows);
         heldRows.keySet().removeAll(takenStreams);
         openSpools.put(directory.getName(), spool);
+        releasedSpools.remove(directory.getName());
         if (spool.inputState != null) {
             firstRowTimes.put(directory.getName(), spool.inputState.firstRowTime());
         }

@@ -37,6 +37,10 @@ final class StreamCursor {
         return latestRowTime;
     }
 
+    boolean isClosed() {
+        return resumePoint.boundary() == Timestamps.END;
+    }
+
     List<Span> listMissingSpans() {
         return missingSpans.toList();
     }

@@ -172,11 +172,7 @@ final class StreamPump {
         }
         intake.tryResolveStreams(Long.MAX_VALUE);
         cutter.endInput(Math.max(feed.getBoundary(), options.finalBoundary()));
-        // The end of an empty input is not the end of an earlier run's block.
-        boolean keepsBlock = cutter.getInputRowsEnd() == Timestamps.BEGINNING
-                && options.finalBoundary() == Timestamps.BEGINNING
-                && recovery.hasIncompleteBlock();
-        intake.recoverHeldRows(keepsBlock ? feed.getBoundary() : Timestamps.END);
+        intake.recoverRemainingRows(feed.getBoundary());
         return Math.max(feed.getBoundary(), Math.max(sorter.getRowsEnd(), cutter.getInputRowsEnd()));
     }
 
@@ -231,8 +227,13 @@ final class StreamPump {
                 progress.requireNoFailure();
             }
         }
-        acknowledged.addSegments(to, segments, cutter.getInputStart(), acknowledgements);
+        acknowledged.addSegments(to, segments, findEmptyEnd(), acknowledgements);
         sentBoundary = to;
+    }
+
+    /** Returns the time before which the input has no unsent row. A stream that joins the run is empty up to it. */
+    private long findEmptyEnd() {
+        return Math.max(cutter.getInputStart(), sentBoundary);
     }
 
     /**
@@ -243,7 +244,7 @@ final class StreamPump {
         if (hasSpool || acknowledged.getStoredBoundary() < intake.getRecoveredRowsEnd()) {
             return;
         }
-        acknowledged.addIntents(segments, cutter.getInputStart());
+        acknowledged.addIntents(segments, findEmptyEnd());
         if (!rows.isEmpty() && boundary > intendedBoundary) {
             intendedBoundary = boundary;
             acknowledged.storeIntents(

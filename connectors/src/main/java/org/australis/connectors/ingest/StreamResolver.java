@@ -59,6 +59,10 @@ final class StreamResolver {
                         Thread.ofPlatform().daemon().name("ingest-status")::start)));
     }
 
+    boolean hasAcquiredStreams() {
+        return !acquiredStreams.isEmpty();
+    }
+
     boolean hasUnresolvedStreams() {
         return !requests.isEmpty();
     }

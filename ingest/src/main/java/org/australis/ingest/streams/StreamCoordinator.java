@@ -62,7 +62,8 @@ public final class StreamCoordinator {
                     isSourceConnected.test(index),
                     syncNanos,
                     clockTime,
-                    getRefusedTime.applyAsLong(index)));
+                    getRefusedTime.applyAsLong(index),
+                    stream.getRowsEnd()));
         }
         return CompletableFuture.completedFuture(new StreamMethods.Description(
                 SiteTimes.computeLatest(store.getLogged(), clockTime),

@@ -56,6 +56,7 @@ public record ClusterStatus(
      * @param syncNanos how long a sync takes on the slowest disk of its ingest members
      * @param clockTime the wall clock of its ingest members
      * @param refusedTime the time of its last segment if that exceeded {@code max_clock_skew}, or else BEGINNING
+     * @param rowsEnd the nanosecond after its latest committed row, or BEGINNING
      */
     public record StreamStatus(
             String table,
@@ -71,7 +72,15 @@ public record ClusterStatus(
             boolean sourceConnected,
             long syncNanos,
             long clockTime,
-            long refusedTime) {
+            long refusedTime,
+            long rowsEnd) {
+        /** Returns whether {@code time} is in a committed span and after every committed row. */
+        public boolean isCommittedEmpty(long time) {
+            return time >= rowsEnd
+                    && time < findLastBoundary()
+                    && computeCommittedSpans().contains(time, time + 1);
+        }
+
         /** Returns the end of the last committed span. */
         public long findLastBoundary() {
             return laterSpans.isEmpty()

@@ -1,0 +1,162 @@
+package org.australis.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.australis.cli.SpooledRowsTest.closeAndReadRecord;
+import static org.australis.cli.SpooledRowsTest.startFollowing;
+
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An agent continues after rotations, backfills, other agents and changes of a stream's state. */
+@Timeout(60)
+class AgentRestartTest extends SingleNodeFixture {
+    @Test
+    void aSocketRejectsTheRowOfAStreamThatAnotherRunHasLocked() throws Exception {
+        createTable("stray", 1, 2);
+        try (CommandProcess owner = startCommand("ingest", "stray", writeFile("1,2,11", "9,2,91"), "--follow");
+                CommandProcess agent = startCommand("ingest", "stray", "--listen=0", "--on-error=skip");
+                Socket socket = new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        Integer.parseInt(agent.waitForOutput("listening on \\S+:(\\d+)\n")
+                                .group(1)))) {
+            owner.waitForOutput("acknowledged 1");
+            socket.getOutputStream()
+                    .write(formatRows("2,1,20", "3,2,31", "6,1,60").getBytes(StandardCharsets.UTF_8));
+            assertThat(agent.waitForOutput("waiting until|acknowledged 1").group())
+                    .isEqualTo("acknowledged 1");
+            assertThat(readRecordUntil("stray", 5)).isEqualTo("2,12,11 1,11,20");
+        }
+    }
+
+    @Test
+    void aRejectedFirstRowDoesNotMakeARepetitionAContinuation() throws Exception {
+        createTable("repeated", 1);
+        startFollowing("repeated", writeFile("0,1,0", "3,1,30")).close();
+        Path file = writeFile("1,1,10", "4,1,40", "6,1,60");
+        try (CommandProcess _ = startFollowing("repeated", file, "--on-error=skip")) {
+            readRecordUntil("repeated", 5);
+        }
+        appendText(file, formatTime(8) + ",1,80\n");
+        try (CommandProcess agent = startFollowing("repeated", file, "--on-error=skip")) {
+            assertThat(agent.waitForOutput("rows read ([1-9])").group(1)).isEqualTo("3");
+        }
+    }
+
+    @Test
+    void aFileThatOverlapsItsPredecessorCanBeRepeated() throws Exception {
+        createTable("rotated", 1);
+        startFollowing("rotated", writeFile("1,1,10", "3,1,30")).close();
+        try (CommandProcess _ = startFollowing("rotated", writeFile("2.5,1,25", "6,1,60"))) {
+            readRecordUntil("rotated", 5);
+        }
+        assertThat(closeAndReadRecord("rotated", "2.5,1,25", "6,1,60")).isEqualTo("1,11,10 1,11,25 1,11,30 1,11,60");
+    }
+
+    @Test
+    void anIdleAgentReleasesASharedSpoolAndStillSendsItsRows() throws Exception {
+        createTable("idle", 1, 2);
+        startFollowing("idle", writeFile("1,1,10", "3,1,30", "3,2,31"), "--all-streams")
+                .close();
+        Path file = writeFile();
+        try (CommandProcess agent = startCommand("ingest", "idle", file, "--follow", "--stream=1")) {
+            agent.waitForOutput("recovered");
+            runCommand("ingest", "idle", writeFile("5,2,50"), "--close").assertSuccess();
+            appendText(file, formatTime(9) + ",1,90\n");
+            assertThat(readRecordUntil("idle", 8)).isEqualTo("1,11,10 1,11,30 2,12,31 2,12,50");
+        }
+    }
+
+    @Test
+    void aRestartSendsTheActiveStreamsWhileAnotherIsPaused() throws Exception {
+        createTable("suspended", 1, 2);
+        Path file = writeFile("1,1,10", "1.5,2,15", "3,2,30");
+        startFollowing("suspended", file, "--all-streams").close();
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO suspended PAUSE").assertSuccess();
+        appendText(file, formatTime(6) + ",2,60\n");
+        try (CommandProcess _ = startFollowing("suspended", file, "--all-streams")) {
+            assertThat(readRecordUntil("suspended", 5)).isEqualTo("1,11,10 2,12,15 2,12,30");
+        }
+    }
+
+    @Test
+    void inputThatContradictsAPausedStreamFails() throws Exception {
+        createTable("contradicted", 1, 2);
+        runCommand("ingest", "contradicted", writeFile("1,1,10"), "--all-streams")
+                .assertSuccess();
+        runCommand("sql", "-e", "ALTER STREAM '1' INTO contradicted PAUSE").assertSuccess();
+        runCommand("ingest", "contradicted", writeFile("1,1,11", "5,1,50")).assertFailure("--resume");
+    }
+
+    @Test
+    void aBackfillDoesNotEndTheBlockOfAnEarlierRun() throws Exception {
+        createTable("partial", 1);
+        Path file = writeFile("1,1,10", "4,1,40");
+        appendText(file, "#end " + formatTime(2) + "\n");
+        startFollowing("partial", file, "--marker=#end").close();
+        runCommand("ingest", "partial", writeFile("1,1,10"), "--resume").assertSuccess();
+        assertThat(closeAndReadRecord("partial", "3,1,30")).isEqualTo("1,11,10 1,11,30 1,11,40");
+    }
+
+    @Test
+    void aBackfillIsNoCorrectionOfAFailedRun() throws Exception {
+        createTable("uncorrected", 1);
+        Path file = writeFile("1,1,10");
+        runCommand("ingest", "uncorrected", file).assertSuccess();
+        runWithInput(formatRows("3,1,30", "4,1,x"), "ingest", "uncorrected").assertFailure("line 3");
+        runCommand("ingest", "uncorrected", file, "--resume").assertSuccess();
+        assertThat(closeAndReadRecord("uncorrected")).isEqualTo("1,11,10 1,11,30");
+    }
+
+    @Test
+    void aRestartAbandonsTheNewRowsOfAClosedStream() {
+        createTable("halved", 1, 2);
+        runWithInput(formatRows("1,1,10", "2,2,20"), "ingest", "halved").assertSuccess();
+        runCommand("sql", "-e", "ALTER STREAM '2' INTO halved CLOSE").assertSuccess();
+        assertThat(closeAndReadRecord("halved", "1,1,10", "2,2,20", "3,2,30", "9,1,40"))
+                .isEqualTo("1,11,10 2,12,20 1,11,40");
+        assertThat(directory.resolve("spool/halved.abandoned.jsonl"))
+                .content()
+                .hasLineCount(1)
+                .contains("\"n\":30");
+    }
+
+    @Test
+    void aRestartSkipsAnUnreadLateRowAfterTheLatestCommittedRow() throws Exception {
+        assertRestartSkipsRow("quiet", 3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N181", withExceptions = AssertionError.class)
+    void aRestartSkipsAnUnreadLateRowBeforeTheLatestCommittedRow() throws Exception {
+        assertRestartSkipsRow("disordered", 0.5);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N121", withExceptions = AssertionError.class)
+    void emptyInputSendsTheRowsOfAnIncompleteBlock() throws Exception {
+        createTable("unsent", 1);
+        Path file = writeFile("1,1,10", "4,1,40");
+        appendText(file, "#end " + formatTime(2) + "\n");
+        startFollowing("unsent", file, "--marker=#end").close();
+        assertThat(runWithInput("", "ingest", "unsent").assertSuccess().errors())
+                .doesNotContain("keeps rows");
+    }
+
+    private static void assertRestartSkipsRow(String table, double second) throws Exception {
+        createTable(table, 1);
+        Path file = writeFile("1,1,10");
+        startFollowing(table, file, "--max-lag=100ms", "--max-disorder=1s").close();
+        appendText(file, formatTime(second) + ",1,30\n");
+        try (CommandProcess agent =
+                startFollowing(table, file, "--max-lag=100ms", "--max-disorder=1s", "--on-error=skip")) {
+            assertThat(agent.waitForOutput("--resume|rows read 1, sent 1, acknowledged 1")
+                            .group())
+                    .startsWith("rows read");
+        }
+    }
+}
