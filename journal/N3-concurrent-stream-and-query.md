@@ -15,8 +15,8 @@ is cut off. A stream without rows that only a stored log has is closed, and its 
 **Failed attempt.** With fences dated at the partition's latest time, a stream could no longer start at a lagging sibling's
 frontier. They are now dated at the smallest frontier.
 
-**Cost.** Each such statement makes the table's queries reopen their channels and discard their spools and tentative lanes.
-Before, only a statement that needed a fence did.
+**Cost.** Each such statement makes the table's queries reconnect to their scans. Before, only a statement that needed a fence did.
+At first they also discarded their spools and tentative lanes ([K33](K33-late-rows.md)).
 
 **Tests.** `StreamMembershipTest.queryReadsAStreamThatIsCreatedConcurrently` and `UnlistedStreamTest`. `soak --streams` finds the
 planted bug `stream-without-membership-version`.

@@ -1,7 +1,9 @@
 package org.australis.dataflow;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.australis.catalog.metadata.QueryStreams;
@@ -14,13 +16,16 @@ import org.australis.engine.plan.QueryPlan;
 import org.australis.protocol.feed.MissingInput;
 import org.australis.transport.Endpoint;
 
-/** Creates the input channels of one stage replica, each with its own spool directory. */
+/** Creates the input channels of one stage replica, each with its own spool directory. A channel that is created again gets its earlier feed. */
 final class ChannelFactory {
+    /** {@code source} is the region of a scan, or the partition of a stage. */
+    private record FeedKey(int port, QueryPlan.StageInput producer, String source) {}
+
     private final Endpoint endpoint;
     private final DeployedQuery query;
     private final String directory;
     private final long start;
-    private int channelCount;
+    private final Map<FeedKey, Feed> feeds = new HashMap<>();
 
     /** The channels are read from {@code start} on. */
     ChannelFactory(Endpoint endpoint, DeployedQuery query, String directory, long start) {
@@ -67,6 +72,14 @@ final class ChannelFactory {
         return channels;
     }
 
+    /** Returns whether a feed of {@code scan} has stable content that lacks rows of {@code newStream}. */
+    boolean hasStableInputWithout(int scan, TableEntry.Stream newStream) {
+        return feeds.entrySet().stream()
+                .anyMatch(entry -> entry.getKey().producer().equals(new QueryPlan.StageInput(true, scan))
+                        && entry.getKey().source().equals(newStream.region())
+                        && entry.getValue().hasStableSegmentAfter(newStream.start()));
+    }
+
     private InputChannel createChannel(
             int port,
             FeedId feedId,
@@ -74,15 +87,23 @@ final class ChannelFactory {
             FeedReceiver.Listener listener,
             Supplier<MissingInput> producerSupplier,
             Supplier<List<String>> replicaSupplier) {
-        Feed feed = new Feed(
-                endpoint.storage(),
-                directory + "/" + channelCount++,
-                Math.max(start, producerStart),
-                endpoint.capacities());
+        FeedKey key = switch (feedId) {
+            case FeedId.Scan scan -> new FeedKey(port, new QueryPlan.StageInput(true, scan.scan()), scan.region());
+            case FeedId.Stage stage ->
+                new FeedKey(port, new QueryPlan.StageInput(false, stage.stage()), String.valueOf(stage.partition()));
+        };
+        Feed feed = feeds.computeIfAbsent(
+                key,
+                _ -> new Feed(
+                        endpoint.storage(),
+                        directory + "/" + feeds.size(),
+                        Math.max(start, producerStart),
+                        endpoint.capacities()));
         FeedReceiver.Mode mode = feedId instanceof FeedId.Scan && query.allowsFailover()
                 ? FeedReceiver.Mode.FIRST_HEALTHY
                 : FeedReceiver.Mode.ALL_REPLICAS;
         return new InputChannel(
+                port + "/" + key.source(),
                 port,
                 producerStart,
                 feed,

@@ -13,6 +13,7 @@ import org.australis.protocol.feed.MissingInput;
 
 /** One upstream feed of a stage replica, spooled to the local disk until the stable lane has read it. */
 final class InputChannel implements InputProgress {
+    private final String name;
     private final int port;
     private final long producerStart;
     private final Feed feed;
@@ -29,12 +30,14 @@ final class InputChannel implements InputProgress {
      * @param replicaSupplier reads the producer's replicas from the catalog, in order of preference
      */
     InputChannel(
+            String name,
             int port,
             long producerStart,
             Feed feed,
             FeedReceiver receiver,
             Supplier<MissingInput> producerSupplier,
             Supplier<List<String>> replicaSupplier) {
+        this.name = name;
         this.port = port;
         this.producerStart = producerStart;
         this.feed = feed;
@@ -52,7 +55,7 @@ final class InputChannel implements InputProgress {
 
     /** As {@code FragmentInput.listLineages}. */
     ChannelLineage findLineage(long from, long to) {
-        return new ChannelLineage(feed.findLineage(from, to), mustBeContinuous);
+        return new ChannelLineage(name, feed.findLineage(from, to), mustBeContinuous);
     }
 
     Feed getFeed() {

@@ -32,6 +32,10 @@ final class QueryProgress implements InputProgress {
         channels.addAll(newChannels);
     }
 
+    void clearChannels() {
+        channels.clear();
+    }
+
     List<InputChannel> getChannels() {
         return channels;
     }

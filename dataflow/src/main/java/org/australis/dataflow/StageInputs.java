@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.australis.catalog.metadata.QueryStreams;
+import org.australis.catalog.metadata.TableEntry;
 import org.australis.core.batch.Batch;
 import org.australis.core.time.InputProgress;
 import org.australis.core.time.Timestamps;
@@ -25,7 +27,7 @@ import org.australis.protocol.feed.MissingInputs;
 import org.australis.transport.Endpoint;
 import org.jspecify.annotations.Nullable;
 
-/** The channels of a stage replica for one version of its tables' streams, with their SUnion. */
+/** The channels of a stage replica, with their SUnion. */
 final class StageInputs implements FragmentInput {
 
     private final Endpoint endpoint;
@@ -33,13 +35,15 @@ final class StageInputs implements FragmentInput {
     private final FragmentId id;
     private final String directory;
     private final long start;
-    private final QueryStreams streams;
+    private final ChannelFactory factory;
+    private final Consumer<RuntimeException> failureListener;
+    private QueryStreams streams;
     private final QueryProgress progress;
     private final List<InputChannel> channels = new ArrayList<>();
     /** The channels with rows, followed by those of {@link #progress}. */
-    private final List<InputChannel> allChannels;
+    private List<InputChannel> allChannels = List.of();
 
-    private final List<InputProgress> unionInputs;
+    private List<InputProgress> unionInputs = List.of();
 
     /** The tables of the scans whose first stream the query awaits. They hold the stable frontier back like a silent channel. */
     private final List<MissingInput> emptyScans = new ArrayList<>();
@@ -51,6 +55,7 @@ final class StageInputs implements FragmentInput {
 
     private final SUnion union;
     private boolean hasBusyProducer;
+    private boolean isFetchPostponed;
 
     /** Creates the channels, to be read from {@code start} on. {@link #updateReplicas} connects them. */
     StageInputs(
@@ -75,13 +80,53 @@ final class StageInputs implements FragmentInput {
                 null);
         progress = new QueryProgress(union, this::hasOwnInputEnded, failureListener);
 
-        ChannelFactory factory = new ChannelFactory(endpoint, query, directory, start);
+        this.failureListener = failureListener;
+        factory = new ChannelFactory(endpoint, query, directory, start);
+        createChannels();
+    }
+
+    /**
+     * Reconnects at the catalog's version of the streams. The feeds and the union stay, so no lane is interrupted. Returns
+     * false, and changes nothing, unless every new stream starts after all stable input that lacks it.
+     */
+    boolean tryUpdateStreams() {
+        QueryStreams newStreams = query.getStreams();
+        if (streams.awaitsFirstStream()
+                || newStreams.awaitsFirstStream()
+                || !IntStream.range(0, streams.scans().size()).allMatch(scan -> canKeepFeeds(scan, newStreams))) {
+            return false;
+        }
+
+        allChannels.forEach(channel -> channel.getReceiver().close());
+        channels.clear();
+        progress.clearChannels();
+        scanReceivers.clear();
+        versionChannels.clear();
+        streams = newStreams;
+        createChannels();
+        setFetchPostponed(isFetchPostponed);
+        union.scheduleRefresh();
+        return true;
+    }
+
+    private boolean canKeepFeeds(int scan, QueryStreams newStreams) {
+        Set<TableEntry.Stream> known = Set.copyOf(streams.scans().get(scan).streams());
+        Set<TableEntry.Stream> listed = Set.copyOf(newStreams.scans().get(scan).streams());
+        long stableFrontier =
+                unionInputs.stream().mapToLong(InputProgress::getStableFrontier).reduce(Timestamps.END, Math::min);
+        return listed.containsAll(known)
+                && listed.stream()
+                        .allMatch(stream -> known.contains(stream)
+                                || (stream.start() >= stableFrontier && !factory.hasStableInputWithout(scan, stream)));
+    }
+
+    private void createChannels() {
         List<QueryPlan.StageInput> producers = query.getStage(id.stage()).inputs();
         for (int port = 0; port < producers.size(); port++) {
-            addChannels(factory, port, producers.get(port), failureListener);
+            addChannels(port, producers.get(port));
         }
         if (readsScan()) {
-            addQueryProgress(factory, producers);
+            addQueryProgress(producers);
         }
         allChannels = Stream.concat(channels.stream(), progress.getChannels().stream())
                 .toList();
@@ -189,6 +234,7 @@ final class StageInputs implements FragmentInput {
     }
 
     void setFetchPostponed(boolean isPostponed) {
+        isFetchPostponed = isPostponed;
         channels.forEach(channel -> channel.getReceiver().setFetchPostponed(isPostponed));
     }
 
@@ -327,7 +373,7 @@ final class StageInputs implements FragmentInput {
     public List<ChannelLineage> listLineages(long from, long to) {
         return Stream.concat(
                         channels.stream().map(channel -> channel.findLineage(from, to)),
-                        emptyScans.stream().map(_ -> new ChannelLineage(Lineage.ABSENT, false)))
+                        emptyScans.stream().map(scan -> new ChannelLineage(scan.table(), Lineage.ABSENT, false)))
                 .toList();
     }
 
@@ -348,11 +394,7 @@ final class StageInputs implements FragmentInput {
                         channel -> channel.getStableFrontier() == Timestamps.END || versionChannels.contains(channel));
     }
 
-    private void addChannels(
-            ChannelFactory factory,
-            int port,
-            QueryPlan.StageInput producer,
-            Consumer<RuntimeException> failureListener) {
+    private void addChannels(int port, QueryPlan.StageInput producer) {
         boolean hasVersions = producer.scan() && query.getEntry().plan().readsVersions(producer);
         boolean mustBeContinuous =
                 LineageRole.findRole(query.getEntry().plan(), producer).needsContinuousOutput();
@@ -379,7 +421,7 @@ final class StageInputs implements FragmentInput {
     }
 
     /** Makes the stable frontier wait for every scan of the query. */
-    private void addQueryProgress(ChannelFactory factory, List<QueryPlan.StageInput> producers) {
+    private void addQueryProgress(List<QueryPlan.StageInput> producers) {
         for (int scan = 0; scan < streams.scans().size(); scan++) {
             QueryPlan.StageInput step = new QueryPlan.StageInput(true, scan);
             if (streams.scans().get(scan).awaitsFirstStream()) {

@@ -126,7 +126,9 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         if (stopAtOutputEnd() || (inputs == null && !tryResume())) {
             return;
         }
-        if (fragment != null
+        if (inputs != null && inputs.isOutdated() && inputs.tryUpdateStreams()) {
+            inputs.reportCheckpoint(checkpoints.getSavedCursor());
+        } else if (fragment != null
                 && fragment.isStepRunning()
                 && Objects.requireNonNull(inputs).isOutdated()) {
             runWithStableState(this::applyCatalog);

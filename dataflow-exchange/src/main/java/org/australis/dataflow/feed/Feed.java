@@ -94,6 +94,12 @@ public final class Feed {
         return overlay.findFirstStableStart();
     }
 
+    /** Returns whether any stable segment, also an early one, ends after {@code time}. */
+    public boolean hasStableSegmentAfter(long time) {
+        return log.getEnd() > time
+                || overlay.findOverlapping(time, Timestamps.END).stream().anyMatch(Segment::isStable);
+    }
+
     /** Returns the parts of a span for which the feed has no segment. */
     public List<Span> findGaps(long from, long to) {
         return overlay.findGaps(Math.max(from, log.getEnd()), to);

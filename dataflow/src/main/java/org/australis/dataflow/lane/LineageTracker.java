@@ -62,9 +62,7 @@ final class LineageTracker {
             inputHash = hashChannels(channels, Timestamps.subtract(from, 1));
         }
         for (int index = 0; previousChannels != null && index < channels.size(); index++) {
-            Lineage previous = previousChannels.isEmpty()
-                    ? Lineage.COMPLETE
-                    : previousChannels.get(index).lineage();
+            Lineage previous = findLineage(previousChannels, channels.get(index).channelName(), index);
             if (channels.get(index).mustBeContinuous()
                     && !previous.isContinuedBy(channels.get(index).lineage(), from)) {
                 // Without a lookback, one absent instant shows the discontinuity to the next stage.
@@ -113,11 +111,21 @@ final class LineageTracker {
         return next;
     }
 
+    /** Channels are only ever inserted, so an earlier list has a channel at or before {@code currentIndex}, or not at all. */
+    private static Lineage findLineage(List<ChannelLineage> earlierChannels, String channelName, int currentIndex) {
+        for (int index = Math.min(currentIndex, earlierChannels.size() - 1); index >= 0; index--) {
+            if (earlierChannels.get(index).channelName().equals(channelName)) {
+                return earlierChannels.get(index).lineage();
+            }
+        }
+        return Lineage.COMPLETE;
+    }
+
     private static long hashChannels(List<ChannelLineage> channels, long time) {
         long sum = 0;
-        for (int index = 0; index < channels.size(); index++) {
-            long hash = channels.get(index).lineage().getHash(time);
-            sum += hash == 0 ? 0 : hashPair(index + 1, hash);
+        for (ChannelLineage channel : channels) {
+            long hash = channel.lineage().getHash(time);
+            sum += hash == 0 ? 0 : hashPair(channel.channelName().hashCode(), hash);
         }
         return sum;
     }

@@ -228,7 +228,7 @@ final class ScanInput implements FragmentInput, PartitionView.Listener {
         for (int index = 0; index < channels.size(); index++) {
             hash += isAbsent(channels.get(index).stream(), from, to) ? RowHash.mix(index + 1) : 0;
         }
-        return List.of(new ChannelLineage(Lineage.createConstant(hash), false));
+        return List.of(new ChannelLineage("", Lineage.createConstant(hash), false));
     }
 
     private static boolean isAbsent(PartitionView.StreamView stream, long from, long to) {
