@@ -569,7 +569,10 @@ final class StageReplica implements FeedProvider, FragmentOutput {
         // A consumer that gets the reason from every replica expects no more output.
         stop(
                 describeDrop(),
-                isFinished ? !lacksReleasedOutput() : isFrontierFinal() && query.findConsumerStage(step) < 0);
+                !query.isReplacedWithOpenEnd()
+                        && (isFinished
+                                ? !lacksReleasedOutput()
+                                : isFrontierFinal() && query.findConsumerStage(step) < 0));
         return true;
     }
 
@@ -636,8 +639,8 @@ final class StageReplica implements FeedProvider, FragmentOutput {
     /** Subscribers get the reason only if they need output beyond the end of the record. */
     private String describeDrop() {
         long end = query.getEntry().span().to();
-        return end == Timestamps.END
-                ? "query " + query.getEntry().name()
+        return end == Timestamps.END || query.hasOnlyEmptySuccessors()
+                ? "query " + query.getEntry().resolveQueryName()
                         + (query.hasIncompleteDrain()
                                 ? " failed at the end of its record, and was dropped"
                                 : " was dropped")

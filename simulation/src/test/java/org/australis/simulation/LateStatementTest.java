@@ -129,6 +129,37 @@ class LateStatementTest extends FailingQueryFixture {
         assertThat(reader.getFailure()).contains("was dropped");
     }
 
+    @Test
+    void dropStopsAQueryWhoseReplacementHasALaterStart() {
+        RecordReader reader = createQuery(PAIRS);
+        sendSeconds(5);
+        script.cluster.executeSql(REPLACEMENT.replace("q AS", "q WITH (start = '1970-01-02T00:00:00Z') AS"));
+        sendSeconds(5);
+        script.cluster.executeSql("DROP QUERY q");
+        script.world.runFor(10 * SECOND);
+        sendSeconds(10);
+
+        assertThat(reader.getStableRows()).hasSize(10);
+        assertThat(reader.getFailure()).contains("query q was dropped");
+        assertRecordEndsAfter(reader.getStableRows(), "query q was dropped");
+    }
+
+    @Test
+    void subscriberReadsUpToThePendingBoundaryOfADroppedQuery() {
+        script.createStream(READINGS, 2);
+        RecordReader reader = createQuery(PAIRS);
+        script.commitSegment(2, 0, 2);
+        sendSeconds(10);
+        script.cluster.executeSql(REPLACEMENT + "; DROP QUERY q");
+        script.world.runFor(15 * SECOND);
+        sendSeconds(5);
+        script.commitSegment(2, 2, nextSecond);
+        script.world.runFor(15 * SECOND);
+
+        assertThat(reader.getStableRows()).hasSize(10);
+        assertThat(reader.getFailure()).contains("query q was dropped");
+    }
+
     private long findStateBytes(String query) {
         return script.listFragments(query).getFirst().stateBytes();
     }

@@ -116,6 +116,40 @@ public final class DeployedQuery {
         return recordEnd != null && recordEnd.end() < recordEnd.maxEnd();
     }
 
+    /** Returns whether this version is replaced, and the drain of it or of a later version has no final end yet. */
+    public boolean isReplacedWithOpenEnd() {
+        return entry.span().to() != Timestamps.END
+                && (isEndOpen()
+                        || listSuccessors().stream()
+                                .map(version -> DrainEntry.find(catalog.getSnapshot(), version))
+                                .anyMatch(laterDrain -> laterDrain != null && !laterDrain.isEndFinal()));
+    }
+
+    /** Returns whether this version has successors, and each was dropped before it had any output. */
+    public boolean hasOnlyEmptySuccessors() {
+        List<QueryEntry> successors = listSuccessors();
+        return !successors.isEmpty() && successors.stream().allMatch(this::hasEmptyRecord);
+    }
+
+    private boolean hasEmptyRecord(QueryEntry version) {
+        DrainEntry versionDrain = DrainEntry.find(catalog.getSnapshot(), version);
+        if (versionDrain != null) {
+            return versionDrain.end() <= version.computeRecordStart();
+        }
+        RecordEndEntry recordEnd = RecordEndEntry.find(catalog.getSnapshot(), version);
+        return recordEnd != null && recordEnd.maxEnd() <= version.computeRecordStart();
+    }
+
+    private List<QueryEntry> listSuccessors() {
+        QueryEntry latest = catalog.getSnapshot().find(QueryEntry.KIND, entry.resolveQueryName());
+        return latest == null
+                ? List.of()
+                : latest.listVersions(catalog.getSnapshot()).stream()
+                        .dropWhile(version -> version.id() != entry.id())
+                        .skip(1)
+                        .toList();
+    }
+
     public List<QueryEntry> listRepairs() {
         return entry.listRepairs(catalog.getSnapshot());
     }

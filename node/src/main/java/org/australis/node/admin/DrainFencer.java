@@ -101,9 +101,7 @@ public final class DrainFencer {
                 .thenCompose(fence -> scheduler.offload(() -> {
                     for (QueryEntry version : versions) {
                         DrainEntry drain = Objects.requireNonNull(DrainEntry.find(snapshot, version));
-                        long limit = QueryFence.hasEmptyScan(snapshot, version)
-                                ? Timestamps.BEGINNING
-                                : fence.findOutputLimit(snapshot, version).orElse(Timestamps.END);
+                        long limit = computeDrainEnd(snapshot, version, fence);
                         draft.putEntry(
                                 DrainEntry.KIND,
                                 drain.toName(),
@@ -113,6 +111,18 @@ public final class DrainFencer {
                     return true;
                 }))
                 .exceptionallyCompose(error -> QueryFence.abandonFence(catalog, snapshot, versions.getFirst(), error));
+    }
+
+    /** A replaced version covers all input before {@code fence}, so that it leaves no gap before the output of its successor. */
+    private static long computeDrainEnd(CatalogSnapshot snapshot, QueryEntry version, QueryFence fence) {
+        if (QueryFence.hasEmptyScan(snapshot, version)) {
+            return Timestamps.BEGINNING;
+        }
+        long outputLimit = fence.findOutputLimit(snapshot, version).orElse(Timestamps.END);
+        long boundary = version.span().to();
+        return boundary == Timestamps.END
+                ? outputLimit
+                : Math.min(boundary, Math.max(outputLimit, fence.computeBoundary(snapshot, version)));
     }
 
     private static List<String> listTableNames(CatalogSnapshot snapshot, QueryEntry version) {

@@ -114,18 +114,12 @@ final class SchemaEditor {
             return "dropped query " + drop.name() + " and purged its record";
         }
         for (QueryEntry version : versions) {
-            // A replaced version runs on to its boundary, so that the record has no gap before the next one.
-            if (version.id() != query.id()
-                    && QueryFailures.read(draft.getSnapshot(), version).findQueryFailure() == null) {
-                continue;
-            }
             if (!version.dropped()) {
-                DrainEntry drain = new DrainEntry(
-                        version.id(),
-                        Timestamps.BEGINNING,
-                        false,
-                        false,
-                        QueryFailures.read(draft.getSnapshot(), version).findRecordEnd());
+                QueryFailures failures = QueryFailures.read(draft.getSnapshot(), version);
+                // Only a fence shows whether the input of a replaced version has reached its boundary.
+                boolean needsFence = version.id() != query.id() && failures.findQueryFailure() == null;
+                DrainEntry drain =
+                        new DrainEntry(version.id(), Timestamps.BEGINNING, false, needsFence, failures.findRecordEnd());
                 draft.putCompanionEntry(DrainEntry.KIND, drain.toName(), drain);
             }
             draft.putEntry(QueryEntry.KIND, version.name(), version.markDropped());
