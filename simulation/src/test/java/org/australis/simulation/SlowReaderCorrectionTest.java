@@ -15,11 +15,24 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SlowReaderCorrectionTest {
-    private static final int ROWS_PER_SECOND = 4_000;
+    private int inputRowsPerSecond = 4_000;
 
     private final ScriptedCluster script = ScriptedCluster.startWithStreams(4, 2);
 
     @Test
+    void readerBelowTwiceTheInputRateBecomesStableAfterAnOutage() {
+        inputRowsPerSecond = 16_000;
+        SlowReader reader = startOutage(15, 24_000, SECOND);
+
+        for (int second = 15; second < 75; second++) {
+            script.commitSegment(2, second == 15 ? 1 : second, second + 1);
+            sendSecond(second);
+        }
+        assertThat(reader.stableFrontier).isEqualTo(75 * SECOND);
+    }
+
+    @Test
+    @ExpectedToFail(value = "N101", withExceptions = AssertionError.class)
     void liveRowsDoNotWaitUntilTheReaderHasReadACorrection() {
         assertFreshCorrection(0);
     }
@@ -30,11 +43,16 @@ class SlowReaderCorrectionTest {
         assertFreshCorrection(4 * SECOND);
     }
 
-    private void assertFreshCorrection(long bufferNanos) {
+    private SlowReader startOutage(int outageSeconds, int readRowsPerSecond, long bufferNanos) {
         script.cluster.executeSql("CREATE QUERY q WITH (max_delay = '3s') AS SELECT amount FROM readings");
-        SlowReader reader = new SlowReader(script.cluster.createClient("reader", "r1"), bufferNanos);
+        SlowReader reader = new SlowReader(script.cluster.createClient("reader", "r1"), readRowsPerSecond, bufferNanos);
         script.commitSegment(2, 0, 1);
-        IntStream.range(0, 60).forEach(this::sendSecond);
+        IntStream.range(0, outageSeconds).forEach(this::sendSecond);
+        return reader;
+    }
+
+    private void assertFreshCorrection(long bufferNanos) {
+        SlowReader reader = startOutage(60, 8 * inputRowsPerSecond, bufferNanos);
 
         for (int second = 60; second < 85; second++) {
             script.commitSegment(2, second == 60 ? 1 : second, second + 1);
@@ -49,22 +67,25 @@ class SlowReaderCorrectionTest {
                 1,
                 second,
                 second + 1,
-                IntStream.range(0, ROWS_PER_SECOND)
+                IntStream.range(0, inputRowsPerSecond)
                         .mapToObj(row -> new Reading(second, row))
                         .toArray(Reading[]::new));
         script.world.runFor(SECOND);
     }
 
-    /** Reads at eight times the rate of the input, from a buffer that holds {@code bufferNanos} of its work. */
+    /** Reads {@code rowsPerSecond} from a buffer that holds {@code bufferNanos} of its work. */
     private static final class SlowReader implements QueryListener {
         private final Endpoint endpoint;
         private final QuerySubscription subscription;
+        private final int rowsPerSecond;
         private final long bufferNanos;
+
         private long idleNanos = Long.MIN_VALUE;
         private long deliveredEnd;
         private long stableFrontier;
 
-        SlowReader(Endpoint endpoint, long bufferNanos) {
+        SlowReader(Endpoint endpoint, int rowsPerSecond, long bufferNanos) {
+            this.rowsPerSecond = rowsPerSecond;
             this.bufferNanos = bufferNanos;
             this.endpoint = endpoint;
             subscription = new QuerySubscription(endpoint, "q", BEGINNING, this);
@@ -88,7 +109,7 @@ class SlowReaderCorrectionTest {
         private void processRows(long end, int rowCount) {
             long now = endpoint.monotonicNanos();
             long startNanos = bufferNanos == 0 ? now : Math.max(idleNanos, now);
-            idleNanos = startNanos + rowCount * SECOND / (8 * ROWS_PER_SECOND);
+            idleNanos = startNanos + rowCount * SECOND / rowsPerSecond;
             endpoint.scheduler().schedule(startNanos - now, () -> deliveredEnd = Math.max(deliveredEnd, end));
             if (idleNanos - now >= bufferNanos) {
                 subscription.pause();

@@ -118,10 +118,6 @@ final class EventSequencer {
     boolean deliverNext(Runnable statusListener) {
         timeline.advanceClock(clock.monotonicNanos());
         pendingSpans.remove(Timestamps.BEGINNING, feed.getStableFrontier());
-        Span newest = deliveredSpans.findLast();
-        if (newest != null && isLiveOutputBehindCorrection(newest.to())) {
-            return tryDeliverTentative(new Span(newest.to(), feed.getStableFrontier()), statusListener);
-        }
         Span pending = pendingSpans.findLast();
         if (pending != null && isLate()) {
             return tryDeliverTentative(pending, statusListener);
@@ -130,16 +126,6 @@ final class EventSequencer {
             return tryDeliverStable();
         }
         return false;
-    }
-
-    /** Returns whether live output after {@code deliveredEnd} is stable, but would wait for more than one step of a correction. */
-    private boolean isLiveOutputBehindCorrection(long deliveredEnd) {
-        return deliveredEnd < feed.getStableFrontier()
-                && deliveredEnd >= timeline.getLiveFrom()
-                && feed.getStableFrontier() != Timestamps.END
-                && timeline.findLastSentBy(timeline.getOverdueFrontier(), clock.monotonicNanos() - holdNanos / 4)
-                        > deliveredEnd
-                && feed.findStepEnd(stableFrontier, deliveredEnd, stepRowCount) < deliveredEnd;
     }
 
     private boolean isLate() {
