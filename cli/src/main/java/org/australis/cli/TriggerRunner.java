@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.australis.client.lifecycle.AlertRow;
 import org.australis.core.AustralisException;
 import org.australis.core.time.Timestamps;
@@ -17,10 +19,27 @@ import org.jspecify.annotations.Nullable;
 /** Runs the command of {@code subscribe --exec}. Commands run concurrently, so a slow one does not delay the next alert. */
 final class TriggerRunner {
     private static final int MAX_PROCESS_COUNT = 16;
+    private static final int NOT_EXECUTABLE_EXIT_CODE = 126;
+    private static final int NOT_FOUND_EXIT_CODE = 127;
 
-    /** Opens file $1, writes a line, and runs command $2 once it has read one. Ctrl-C reaches the whole process group, so it is ignored. */
+    /** A first word that names a program, and whose expansion runs no command. */
+    private static final Pattern PROGRAM_WORD =
+            Pattern.compile("\\s*((?:[\\p{L}\\w./~+$@:-]|'[^']*'|\"[^\"`(\\\\]*\")++)(?=$|[\\s;|&])(?!\\s*\\()");
+
+    /**
+     * Checks that the shell word $3 is executable, opens file $1, writes a line, and runs command $2 once it has read one.
+     * Ctrl-C reaches the whole process group, so it is ignored.
+     */
     private static final String LAUNCH_SCRIPT = """
             trap '' INT TERM
+            check_program() {
+                case $1 in
+                    '') ;;
+                    */*) [ -f "$1" ] && [ -x "$1" ] ;;
+                    *) command -v -- "$1" >/dev/null ;;
+                esac || { printf '%s: not found or not executable\\n' "$1" >&2; exit 127; }
+            }
+            eval "check_program $3"
             exec 3<"$1"
             echo
             read -r _ || exit
@@ -33,6 +52,7 @@ final class TriggerRunner {
     private final PrintWriter errors;
     private final Semaphore processPermits = new Semaphore(MAX_PROCESS_COUNT);
     private final AtomicInteger failureCount = new AtomicInteger();
+    private volatile boolean hasUnstartableProgram;
 
     TriggerRunner(String command, @Nullable Duration maxAge, PrintWriter errors) {
         this.command = command;
@@ -64,11 +84,17 @@ final class TriggerRunner {
      */
     PreparedCommand prepareCommand(AlertRow row, String json) throws IOException {
         awaitPermits(1);
+        if (hasUnstartableProgram) {
+            throw AustralisException.invalid(
+                    "alert " + row.formatId()
+                            + " is left for the next run, since the --exec command could not start a program (exit code 126 or 127)");
+        }
         // Unlike a pipe, a file is complete even if this process is killed right after the start.
         Path input = Files.createTempFile("australis-alert", ".json");
         try {
             Files.writeString(input, json + "\n");
-            Process process = new ProcessBuilder("/bin/sh", "-c", LAUNCH_SCRIPT, "sh", input.toString(), command)
+            Process process = new ProcessBuilder(
+                            "/bin/sh", "-c", LAUNCH_SCRIPT, "sh", input.toString(), command, findProgramWord())
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start();
             if (process.getInputStream().read() < 0) {
@@ -79,6 +105,12 @@ final class TriggerRunner {
         } finally {
             Files.delete(input);
         }
+    }
+
+    /** Returns the command's first word, or "" if it names no program or the command may have a fallback for it. */
+    private String findProgramWord() {
+        Matcher matcher = PROGRAM_WORD.matcher(command);
+        return matcher.lookingAt() && !command.contains("||") ? matcher.group(1) : "";
     }
 
     /** A shell that waits for {@link #startCommand}. Closing it before that ends the shell without running the command. */
@@ -115,6 +147,9 @@ final class TriggerRunner {
     }
 
     private void recordExit(AlertRow row, int exitCode) {
+        if (exitCode == NOT_EXECUTABLE_EXIT_CODE || exitCode == NOT_FOUND_EXIT_CODE) {
+            hasUnstartableProgram = true;
+        }
         if (exitCode != 0) {
             failureCount.incrementAndGet();
             errors.println(
