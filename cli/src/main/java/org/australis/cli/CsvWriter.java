@@ -14,7 +14,7 @@ import org.australis.core.schema.Schema;
 import org.australis.core.value.Values;
 import org.jspecify.annotations.Nullable;
 
-/** Writes RFC 4180 records. NULL is an empty field, and an empty string is a quoted one. */
+/** Writes RFC 4180 records. NULL is an empty field, and an empty string is a quoted one. Text with surrounding whitespace is quoted. */
 final class CsvWriter implements Flushable {
     /** Text that a spreadsheet would evaluate. Signed numbers and coordinates, such as -00:12:34, are not matched. */
     private static final Pattern FORMULA = Pattern.compile(
@@ -54,10 +54,18 @@ final class CsvWriter implements Flushable {
             if (field == null || field.isEmpty()) {
                 generator.writeRawValue(field == null ? "" : "\"\"");
             } else {
-                generator.writeString(FORMULA.matcher(field).lookingAt() ? "'" + field : field);
+                writeText(FORMULA.matcher(field).lookingAt() ? "'" + field : field);
             }
         }
         generator.writeEndArray();
+    }
+
+    private void writeText(String text) throws IOException {
+        if (text.trim().length() == text.length()) {
+            generator.writeString(text);
+        } else {
+            generator.writeRawValue('"' + text.replace("\"", "\"\"") + '"');
+        }
     }
 
     @Override

@@ -21,6 +21,12 @@ class CsvWriterTest {
         assertThat(formatField(field)).isEqualTo(field);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {" ", " a ", "FRB 121102  ", "\ta", " \"a\",b"})
+    void textWithSurroundingWhitespaceIsQuoted(String field) throws IOException {
+        assertThat(formatField(field)).isEqualTo('"' + field.replace("\"", "\"\"") + '"');
+    }
+
     private static String formatField(String field) throws IOException {
         StringWriter output = new StringWriter();
         CsvWriter writer = new CsvWriter(output);
