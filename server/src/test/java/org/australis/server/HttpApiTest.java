@@ -135,6 +135,21 @@ class HttpApiTest {
     }
 
     @Test
+    void refusesToResumeAtOrAfterUntil() throws Exception {
+        createTableAndQuery("finished");
+        post("/v1/tables/finished/segments", FIRST_SEGMENT);
+        post("/v1/tables/finished/segments", LAST_SEGMENT);
+        String path = "/v1/queries/finished_bright/events?until=2027-01-01T00:00:01Z";
+
+        assertThat(send(createRequest("n1", path + "&from=2027-01-01T00:00:01Z"))
+                        .body())
+                .contains("is not before parameter 'until'");
+        assertThat(send(createRequest("n1", path).header("Last-Event-ID", "2027-01-01T00:00:02Z"))
+                        .statusCode())
+                .isEqualTo(400);
+    }
+
+    @Test
     void acknowledgesAnIdenticalResendAndRefusesOtherContent() throws Exception {
         createTableAndQuery("c");
         HttpResponse<String> invalid = post("/v1/tables/c/segments", FIRST_SEGMENT.replace("3}", "\"loud\"}"));

@@ -35,14 +35,26 @@ final class EventCursors {
     private static RecordCursor parsePosition(String origin, String text, long until) {
         int separatorIndex = text.indexOf('@');
         if (separatorIndex < 0) {
-            return new RecordCursor(RecordCursor.ANY_QUERY, parseTime(origin, text), until);
+            return new RecordCursor(RecordCursor.ANY_QUERY, parseStart(origin, text, until), until);
         }
         String firstId = text.substring(separatorIndex + 1);
         if (!firstId.matches("[1-9][0-9]{0,17}")) {
             throw AustralisException.invalid(origin + ": expected the query's first_id after '@'");
         }
-        long from = separatorIndex == 0 ? Timestamps.BEGINNING : parseTime(origin, text.substring(0, separatorIndex));
+        long from = separatorIndex == 0
+                ? Timestamps.BEGINNING
+                : parseStart(origin, text.substring(0, separatorIndex), until);
         return new RecordCursor(Long.parseLong(firstId), from, until);
+    }
+
+    /** Refuses an empty span, since an SSE client would reconnect after every empty response. */
+    private static long parseStart(String origin, String text, long until) {
+        long from = parseTime(origin, text);
+        if (from >= until) {
+            throw AustralisException.invalid(origin + ": " + Timestamps.format(from)
+                    + " is not before parameter 'until', " + Timestamps.format(until));
+        }
+        return from;
     }
 
     private static long parseTime(String origin, String text) {
