@@ -1,11 +1,10 @@
-# N200: `DROP QUERY` does not stop a query whose replacement starts later
+# N200: A dropped query kept running if its replacement had a later start
 
-Status: open
+Status: fixed
 
-- **Found by** the tester of the operations fixes, a model.
-- **Steps.** Replace a query with a `start` one day ahead, drop it, and send more rows 10 s later.
-- **Symptom.** The statement succeeds and `SHOW QUERIES` lists `q` as `dropped`, but `q@1` stays `finishing`. A subscriber got all 980 new rows and no end.
-- **Cause.** Since [N151](N151-drop-during-replacement.md), `SchemaEditor.dropQuery` skips each replaced version that has not failed, however far ahead
-  its boundary is. The previous release stopped it.
-- **Not attempted.** Ending that version at a fence, and deleting the versions that begin after the fence.
-- **Test.** `DropQueryTest.dropStopsAQueryWhoseReplacementStartsLater`, which is expected to fail.
+- **Found by** the operations tester, a model: `DROP QUERY` succeeded, but the query delivered rows that were sent 10 s later.
+- **Cause.** The fix of N151 let a replaced version run on to its boundary, which an explicit `start` can put arbitrarily far ahead.
+- **Fix.** The drop stops every version. A replaced one drains to the latest event time of its tables at a fence, or to its boundary if that is earlier.
+  If no later version has output, subscribers are told that the query was dropped, not that the record has a gap.
+- **Cost.** Such a drop commits a fence. While a partition of the tables cannot commit, the end of the record stays undecided and subscribers wait.
+- **Tests.** `DropQueryTest.dropStopsAQueryWhoseReplacementStartsLater` and `LateStatementTest.dropStopsAQueryWhoseReplacementHasALaterStart`. `subscriberReadsUpToThePendingBoundaryOfADroppedQuery` guards the fix of N151.

@@ -33,7 +33,6 @@ class DropQueryTest extends FailingQueryFixture {
     }
 
     @Test
-    @ExpectedToFail(value = "N200", withExceptions = AssertionError.class)
     void dropStopsAQueryWhoseReplacementStartsLater() {
         RecordReader reader = createQuery(SELECT);
         sendSeconds(3);
