@@ -1,6 +1,7 @@
 # Journal
 
-One file per design decision: the problem, the options, the measurements and what failed.
+One file per design decision: the problem, the options, the measurements and what failed. A file whose name begins with an id, such as
+`N12` or `K3`, describes one bug: who found it, its cause, its fix and its test. The [known issues](../README.md#known-issues) list the open ones.
 
 | File | Decision |
 |---|---|
@@ -35,7 +36,6 @@ One file per design decision: the problem, the options, the measurements and wha
 | [fork-and-rejoin](fork-and-rejoin.md) | A forked table is read once |
 | [freshness-check](freshness-check.md) | Checking freshness |
 | [fuzzing](fuzzing.md) | Fuzzing the parsers |
-| [groups](groups.md) | Groups share nodes and wake-ups |
 | [highest-rate](highest-rate.md) | The highest rate of one machine |
 | [independent-check](independent-check.md) | Independent check of the promises |
 | [ingest-commit-rule](ingest-commit-rule.md) | When input may become stable |

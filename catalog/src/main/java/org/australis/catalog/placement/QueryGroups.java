@@ -11,7 +11,7 @@ import org.australis.engine.plan.QueryPlan;
 
 /**
  * Queries with the same bound, scan nodes and shape form a group, and run on the same nodes until one of those is full. Their
- * segments of one tick then share a frame and a wake-up at every hop. See journal/groups.md.
+ * segments of one tick then share a frame and a wake-up at every hop.
  */
 final class QueryGroups {
     /** About 20 queries that read every region, in the units of {@link NodeLoads}. */
